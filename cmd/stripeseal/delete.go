@@ -17,7 +17,7 @@ import (
 
 type deleteCommand struct {
 	prefixFlags
-	IsDryRun    bool `name:"dry-run" help:"Print the keys that would be deleted, and delete nothing."`
+	IsDryRun    bool `name:"dry-run" help:"Print the keys that would be deleted, and delete nothing. It fails if a legal hold or the credential forbids the delete."`
 	IsConfirmed bool `name:"yes" help:"Do not ask before --all deletes the bucket's tiles."`
 }
 
@@ -27,6 +27,12 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer connection.Close()
+	// A whole name takes several requests, and a hold may forbid only a later one.
+	if keys, _ := c.getSelection().Expand(); c.IsDryRun || len(keys) > 0 {
+		if err := c.checkHolds(ctx, connection); err != nil {
+			return err
+		}
+	}
 	if c.IsDryRun {
 		return c.printSelection(ctx, connection)
 	}
@@ -42,6 +48,14 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 	fmt.Printf("deleted %d tiles with the prefix %q from the bucket %q\n", deletedCount, c.Prefix, c.Bucket)
 	if deletedCount == 0 {
 		return c.checkPartialMatch(ctx, connection)
+	}
+	return nil
+}
+
+func (c *deleteCommand) checkHolds(ctx context.Context, connection *client.Client) error {
+	err := connection.CheckDeletable(ctx, client.LegalHold{Bucket: c.Bucket, Prefix: c.Prefix, IsPartial: c.IsPartial})
+	if err != nil {
+		return fmt.Errorf("delete the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
 	}
 	return nil
 }
@@ -84,12 +98,6 @@ func (c *deleteCommand) askConfirmation(ctx context.Context) error {
 
 func (c *deleteCommand) deleteSelection(ctx context.Context, connection *client.Client) (deletedCount int, err error) {
 	keys, prefixes := c.getSelection().Expand()
-	// A whole name takes several requests, and a hold may forbid only a later one.
-	if len(keys)+len(prefixes) > 1 {
-		if err := connection.CheckDeletable(ctx, client.LegalHold{Bucket: c.Bucket, Prefix: c.Prefix}); err != nil {
-			return 0, err
-		}
-	}
 	for _, key := range keys {
 		// Head only counts the tile. The delete does not depend on it, because it needs the verb read.
 		_, headError := connection.Head(ctx, c.Bucket, key)

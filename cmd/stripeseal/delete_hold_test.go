@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 
 	"stripeseal/client"
@@ -21,6 +23,11 @@ func TestDeleteOfAPartlyHeldNameDeletesNothing(t *testing.T) {
 	}
 	requireNoError(t, admin.SetLegalHolds(t.Context(), "slides", client.LegalHold{Prefix: "case-1_files/", Name: "matter-7", Reason: "a court order"}))
 	requireFailure(t, "matter-7", "delete", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "case-1")
+	dryRun := []string{"delete", "--dry-run", "--dir", cluster.Options.Directory, "--bucket", "slides"}
+	for _, flags := range []string{"--prefix case-1", "--prefix case-1_files/0/", "--prefix case --partial", "--all"} {
+		requireFailure(t, "matter-7", slices.Concat(dryRun, strings.Fields(flags))...)
+	}
+	requireSubstring(t, requireSuccess(t, append(dryRun, "--prefix", "case-1/")...), "would delete 1 tiles")
 	for _, result := range admin.HeadBatch(t.Context(), "slides", keys) {
 		requireNoError(t, result.Err)
 	}
