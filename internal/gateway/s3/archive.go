@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"mime"
 	"net/http"
 	"path"
 	"strings"
@@ -17,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/monitoring/audit"
 )
 
@@ -174,7 +173,7 @@ func (e *extraction) storeEntries(stream io.Reader) error {
 
 func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	name := path.Clean(header.Name)
-	tile := client.Tile{Key: e.request.key + name, Attributes: e.attributes}
+	target := client.Tile{Key: e.request.key + name, Attributes: e.attributes}
 	switch limit := int64(e.request.server.store.GetMaxObjectSize()); {
 	case header.Typeflag != tar.TypeReg && header.Typeflag != tar.TypeGNUSparse:
 		return newNotImplemented("the entry %.200q is not a regular file; its type %q", name, header.Typeflag)
@@ -185,35 +184,28 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	case header.Size > limit:
 		return newBadRequest("EntityTooLarge", "the entry %.200q has %d bytes; the limit is %d", name, header.Size, limit)
 	}
-	if err := checkKey(tile.Key); err != nil {
+	if err := checkKey(target.Key); err != nil {
 		return err
 	}
-	if err := e.request.checkScope(clustermap.VerbWrite, e.request.bucket, tile.Key); err != nil {
-		e.request.audit.failedKey = tile.Key
-		return describeKeyError(tile.Key, err)
+	if err := e.request.checkScope(clustermap.VerbWrite, e.request.bucket, target.Key); err != nil {
+		e.request.audit.failedKey = target.Key
+		return describeKeyError(target.Key, err)
 	}
-	tile.Attributes.ContentType = deriveContentType(name)
+	target.Attributes.ContentType = tile.GetContentType(name)
 	e.fileCount++
 	if header.Size > e.request.getTileLimit() {
-		return e.storeLargeEntry(tile, int(header.Size), content)
+		return e.storeLargeEntry(target, int(header.Size), content)
 	}
 	if header.Size > unreservedSize {
 		e.request.extendReadDeadline(header.Size)
 	}
-	tile.Data = make([]byte, header.Size)
-	if _, err := io.ReadFull(content, tile.Data); err != nil {
+	target.Data = make([]byte, header.Size)
+	if _, err := io.ReadFull(content, target.Data); err != nil {
 		return convertReadError(err, "InvalidArchive")
 	}
-	e.batchSize += getEntryMemory(tile.Key, &tile.Attributes, len(tile.Data))
-	e.batch = append(e.batch, tile)
+	e.batchSize += getEntryMemory(target.Key, &target.Attributes, len(target.Data))
+	e.batch = append(e.batch, target)
 	return nil
-}
-
-func deriveContentType(name string) string {
-	if contentType := mime.TypeByExtension(path.Ext(name)); len(contentType) <= router.MaxDerivedContentTypeSize {
-		return contentType
-	}
-	return ""
 }
 
 // storeBatch starts to store the batch once the previous one is stored. The next one is read

@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"mime"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,15 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 )
-
-// contentTypes has the extensions of slide formats, which the system's table may lack.
-var contentTypes = map[string]string{
-	".dzi": "application/xml", ".dcm": "application/dicom", ".jp2": "image/jp2", ".jxl": "image/jxl",
-	".jpeg": "image/jpeg", ".jpg": "image/jpeg", ".png": "image/png", ".webp": "image/webp", ".avif": "image/avif", ".json": "application/json",
-	".tif": "image/tiff", ".tiff": "image/tiff",
-	".zarray": "application/json", ".zattrs": "application/json", ".zgroup": "application/json",
-}
 
 type sourceFile struct {
 	path, key string
@@ -39,7 +30,7 @@ type sourceFile struct {
 // verifyContent checks the file against its record, if it has one, and returns the attributes of its tile.
 func (f *sourceFile) verifyContent(computeMD5 func() [md5.Size]byte) (client.Attributes, error) {
 	if f.record == nil {
-		return client.Attributes{ContentType: getContentType(f.key)}, nil
+		return client.Attributes{ContentType: tile.GetContentType(f.key)}, nil
 	}
 	digest := computeMD5()
 	return f.record.getAttributes(digest), f.record.verifyContent(digest, f.size)
@@ -239,19 +230,4 @@ func readFile(filePath string, content []byte) error {
 		return fmt.Errorf("the size changed from %d bytes during the import", len(content))
 	}
 	return nil
-}
-
-// getContentType returns "" for an unknown extension.
-func getContentType(key string) string {
-	if contentType, isPortable := getPortableContentType(key); isPortable {
-		return contentType
-	}
-	return mime.TypeByExtension(strings.ToLower(path.Ext(key)))
-}
-
-// getPortableContentType returns the type of key if that is the same on every machine.
-func getPortableContentType(key string) (contentType string, isPortable bool) {
-	extension := strings.ToLower(path.Ext(key))
-	contentType, isKnown := contentTypes[extension]
-	return contentType, isKnown || extension == ""
 }

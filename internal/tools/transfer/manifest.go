@@ -10,13 +10,16 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"path"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"unicode/utf8"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 )
 
 const (
@@ -65,10 +68,18 @@ func newManifestRecord(file exportedFile, info *client.Info, fileMD5 [md5.Size]b
 	return record
 }
 
-// isImplied reports whether an import on any machine gives the same tile without the record.
+// impliedExtensions have the same content type in every release, so their files need no record.
+var impliedExtensions = []string{
+	"", ".avif", ".dcm", ".dzi", ".jp2", ".jpeg", ".jpg", ".json", ".jxl", ".png", ".tif", ".tiff", ".webp",
+	".zarray", ".zattrs", ".zgroup",
+}
+
+// isImplied reports whether an import by any release gives the same tile without the record.
 func (r manifestRecord) isImplied() bool {
-	contentType, isPortable := getPortableContentType(r.File)
-	return isPortable && reflect.DeepEqual(r, manifestRecord{Version: manifestVersion, File: r.File, FileMD5: r.FileMD5, ContentType: contentType})
+	implied := manifestRecord{
+		Version: manifestVersion, File: r.File, FileMD5: r.FileMD5, ContentType: tile.GetContentType(r.File),
+	}
+	return slices.Contains(impliedExtensions, strings.ToLower(path.Ext(r.File))) && reflect.DeepEqual(r, implied)
 }
 
 // verifyContent returns errContentChanged if the record shows that a file with digest and size is not the exported one.

@@ -1,7 +1,5 @@
 """Divides puts and deletes into the S3 requests that carry them."""
 
-import mimetypes
-import posixpath
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from xml.etree import ElementTree
@@ -10,6 +8,7 @@ from xml.sax.saxutils import escape
 from urllib3 import BaseHTTPResponse
 
 from stripeseal._archive import END_MARKER, encode_member, is_member_name
+from stripeseal._content_types import get_content_type
 from stripeseal._errors import RefusedError, RequestError, RetryableError, StripesealError
 from stripeseal._transport import Request, parse_xml
 from stripeseal._write import Failures, Mutation, Write
@@ -77,8 +76,8 @@ def plan_deletes(bucket: str, mutations: Iterable[Mutation]) -> Iterator[Write]:
 
 def _infer_headers(key: str) -> dict[str, str]:
     """Return the Content-Type of the last extension, which the gateway sets only for the members of an archive."""
-    content_type, encoding = mimetypes.guess_type(f"tile{posixpath.splitext(key)[1]}", strict=False)
-    return {"Content-Type": content_type} if content_type and not encoding else {}
+    content_type = get_content_type(key)
+    return {"Content-Type": content_type} if content_type else {}
 
 
 def _build_archive(bucket: str, members: Mapping[str, bytes], mutations: Sequence[Mutation]) -> Request:
