@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"stripeseal/internal/base/durable"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
@@ -153,13 +154,13 @@ func (c *initCommand) createAuthority() (*authority.Authority, error) {
 		return nil, err
 	}
 	tokenDirectory := filepath.Join(c.Authority, "tokens")
-	if err := os.Mkdir(tokenDirectory, 0o700); err != nil {
+	if err := durable.MkdirAll(tokenDirectory, 0o700); err != nil {
 		return nil, err
 	}
 	for _, address := range c.Nodes {
 		token, err := issuer.IssueJoinToken(address, c.Names, c.Lifetime)
 		if err == nil {
-			err = os.WriteFile(filepath.Join(tokenDirectory, address), []byte(token+"\n"), 0o600)
+			err = durable.WriteFile(filepath.Join(tokenDirectory, address), []byte(token+"\n"), 0o600)
 		}
 		if err != nil {
 			return nil, err
@@ -175,7 +176,7 @@ func (c *initCommand) saveEnvironment(seeds []string, accessKey, secretKey strin
 	path := c.getEnvironmentPath()
 	caFile := strings.ReplaceAll(filepath.Join(c.Authority, authority.CertificateFileName), "'", `'\''`)
 	content := fmt.Sprintf("%s=%s\n%s='%s'\n%s", addressVariable, strings.Join(seeds[:clustermap.VoterCount], ","), caFileVariable, caFile, formatKeys(accessKey, secretKey))
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+	if err := durable.WriteFile(path, []byte(content), 0o600); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "%s has the environment variables for the other commands, with the admin credential.\n", path)

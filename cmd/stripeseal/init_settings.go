@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/base/durable"
 	"stripeseal/internal/cluster/control"
 )
 
@@ -36,7 +37,7 @@ func (s *initSettings) mergeWithFile(path string) error {
 	if content, err = json.Marshal(s); err != nil || *s == earlier {
 		return err
 	}
-	return os.WriteFile(path, content, 0o600)
+	return durable.WriteFile(path, content, 0o600)
 }
 
 // reportRaisedChunkSize prints a note if the cluster's chunkSize is the result of raising requested.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/base/durable"
 	"stripeseal/internal/node"
 	"stripeseal/internal/transport/authority"
 )
@@ -94,10 +95,10 @@ func (c *joinCommand) createConfig(token authority.JoinToken) error {
 		}
 		config.CapacityDisks = append(config.CapacityDisks, node.DiskFileConfig{Path: path, Size: c.DiskSize, MayFormat: c.MayFormat})
 	}
-	if err := errors.Join(config.Validate(), os.MkdirAll(configDirectory, 0o700)); err != nil {
+	if err := errors.Join(config.Validate(), durable.MkdirAll(configDirectory, 0o700)); err != nil {
 		return err
 	}
-	if err := errors.Join(token.Save(config.TLS.CertificateFile, config.TLS.KeyFile), os.WriteFile(config.TLS.CAFile, []byte(token.CACertificate), 0o644)); err != nil {
+	if err := errors.Join(token.Save(config.TLS.CertificateFile, config.TLS.KeyFile), durable.WriteFile(config.TLS.CAFile, []byte(token.CACertificate), 0o644)); err != nil {
 		return err
 	}
 	if err := config.Save(c.Config); err != nil {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -16,6 +15,7 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/base/durable"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/storage/kv"
@@ -95,7 +95,7 @@ func (c FileConfig) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, content, 0o600)
+	return durable.WriteFile(path, content, 0o600)
 }
 
 // CheckAddress returns an error that names key unless address is HOST:PORT.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"stripeseal/internal/base/durable"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/transport/authority"
@@ -119,10 +120,10 @@ func (r *renewer) installCertificate(accessKey, certificate string) (none struct
 	if err := pairs.setNodeKeyPair(keyPair, r.tlsConfigs.RPC.RootCAs, getHost(r.config.Address)); err != nil {
 		return none, err
 	}
-	err = replaceFile(pairs.files.KeyFile, r.nextKey+certificate, 0o600)
+	err = durable.WriteFile(pairs.files.KeyFile, []byte(r.nextKey+certificate), 0o600)
 	// One file may hold both, and must then keep the key.
 	if err == nil && filepath.Clean(pairs.files.CertificateFile) != filepath.Clean(pairs.files.KeyFile) {
-		err = replaceFile(pairs.files.CertificateFile, certificate, 0o644)
+		err = durable.WriteFile(pairs.files.CertificateFile, []byte(certificate), 0o644)
 	}
 	if err != nil {
 		return none, fmt.Errorf("the node must be able to replace its key and certificate (ReadWritePaths in its unit): %w", err)
@@ -131,25 +132,6 @@ func (r *renewer) installCertificate(accessKey, certificate string) (none struct
 	r.nextKey, r.nextPublicKey = "", nil
 	r.logger.Info("renewed the certificate", "expires_at", keyPair.Leaf.NotAfter)
 	return none, nil
-}
-
-// replaceFile is atomic and durable.
-func replaceFile(path, content string, mode os.FileMode) error {
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	temporary, err := os.CreateTemp(directory.Name(), ".renewal-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(temporary.Name())
-	_, err = temporary.WriteString(content)
-	if err := errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(temporary.Name(), path), directory.Sync())
 }
 
 // watchKeyFiles loads the key pairs whenever their files have changed. A pair that is invalid, as one is

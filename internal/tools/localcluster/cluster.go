@@ -26,6 +26,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/base/durable"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/node"
 	"stripeseal/internal/transport/rpc"
@@ -154,15 +155,7 @@ func (c *Cluster) saveJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	temporary, err := os.CreateTemp(filepath.Join(c.Options.Directory, "run"), filepath.Base(path)+".")
-	if err != nil {
-		return err
-	}
-	_, err = temporary.Write(append(content, '\n'))
-	if err := errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
-		return err
-	}
-	return os.Rename(temporary.Name(), filepath.Join(c.Options.Directory, path))
+	return durable.WriteFile(filepath.Join(c.Options.Directory, path), append(content, '\n'), 0o600)
 }
 
 func (c *Cluster) getAddresses() []string {

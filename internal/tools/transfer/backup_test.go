@@ -27,21 +27,6 @@ func TestSecondExportNamesTheFilesOfDeletedTiles(t *testing.T) {
 	exportStore(t, store, "s/", directory)
 }
 
-func TestEachFileSystemIsSyncedOnce(t *testing.T) {
-	var fileSystems fileSystemSet
-	defer fileSystems.closeDirectories()
-	for _, name := range []string{t.TempDir(), t.TempDir(), "/dev"} {
-		directory, err := os.OpenRoot(name)
-		requireNoError(t, err)
-		requireNoError(t, fileSystems.addDirectory(directory), directory.Close())
-	}
-	syncCount := 0
-	requireNoError(t, fileSystems.syncAll(func(*os.File) error { syncCount++; return nil }))
-	if syncCount != 2 {
-		t.Errorf("%d file systems were synced, expected 2", syncCount)
-	}
-}
-
 // The last key gets a name on the first page, after that page has been listed.
 func testRenameDuringTheRun(r *importTrial) {
 	r.requireSummary(Summary{CopiedCount: 7})

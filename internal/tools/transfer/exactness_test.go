@@ -4,8 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"mime"
-	"os"
-	"syscall"
 	"testing"
 
 	"stripeseal/client"
@@ -40,16 +38,5 @@ func TestImportDoesNotRepeatAnUnknownOutcome(t *testing.T) {
 	_, err := Import(t.Context(), store, createTree(t, map[string]string{"a": "1"}), Location{Bucket: "bucket"}, recordFailures(nil))
 	if !errors.Is(err, client.ErrUnknownOutcome) || len(store.uploads) != 1 {
 		t.Errorf("the error is %v after %d uploads, expected an unknown outcome after 1", err, len(store.uploads))
-	}
-}
-
-func TestExportSucceedsOnlyIfItsFilesAreSynced(t *testing.T) {
-	files, directory := map[string]string{"a": "1", "b/c": "2"}, t.TempDir()
-	_, err := exportAndSync(t.Context(), newMemoryStore(files), Location{Bucket: "bucket"}, directory, recordFailures(nil), func(*os.File) error {
-		checkTree(t, directory, files)
-		return syscall.EIO
-	})
-	if !errors.Is(err, syscall.EIO) {
-		t.Errorf("the error is %v, expected that of the sync", err)
 	}
 }

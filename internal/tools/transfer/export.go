@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -19,18 +18,23 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/durable"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 )
 
 var errFileAndDirectory = errors.New("a path is both a file and a directory; remove what the output directory has there, or export to an empty directory")
 
+// syncConcurrency files of each batch are synced at a time, after all writes, to share the file system's commits.
+// Each file needs its own sync: syncfs returns success without asking a FUSE server.
+const syncConcurrency = 32
+
 type exporter struct {
 	tracker
-	store       Store
-	source      Location
-	root        *os.Root
-	fileSystems fileSystemSet
-	manifests   manifestWriter
+	store     Store
+	source    Location
+	root      *os.Root
+	manifests manifestWriter
 	// wasEmpty means that root had no file of an earlier export.
 	wasEmpty bool
 }
@@ -67,10 +71,6 @@ func Export(ctx context.Context, store Store, source Location, outputDirectory s
 
 // ExportAndMerge is Export, but accepts other files in outputDirectory.
 func ExportAndMerge(ctx context.Context, store Store, source Location, outputDirectory string, observer Observer) (Summary, error) {
-	return exportAndSync(ctx, store, source, outputDirectory, observer, syncFileSystem)
-}
-
-func exportAndSync(ctx context.Context, store Store, source Location, outputDirectory string, observer Observer, syncOutput func(*os.File) error) (Summary, error) {
 	selection := tile.Selection{Prefix: source.Prefix}
 	getNextPage, stopListing := iter.Pull2(ListSelection(ctx, retryingLister{store}, source.Bucket, selection))
 	defer stopListing()
@@ -82,17 +82,13 @@ func exportAndSync(ctx context.Context, store Store, source Location, outputDire
 		return Summary{}, fmt.Errorf("no key in the bucket %q is selected by %q", source.Bucket, source.Prefix)
 	}
 	e := &exporter{tracker: tracker{observer: observer}, store: store, source: source}
-	if err = os.MkdirAll(outputDirectory, 0o777); err == nil {
+	if err = durable.MkdirAll(outputDirectory, 0o777); err == nil {
 		e.root, err = os.OpenRoot(outputDirectory)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("open the output directory %q: %w", outputDirectory, errors.Unwrap(err))
 	}
 	defer e.root.Close()
-	defer e.fileSystems.closeDirectories()
-	if err := e.fileSystems.addDirectory(e.root); err != nil {
-		return Summary{}, fmt.Errorf("open the output directory %q: %w", outputDirectory, errors.Unwrap(err))
-	}
 	e.wasEmpty = isEmptyDirectory(e.root)
 
 	downloads, ctx := errgroup.WithContext(ctx)
@@ -111,9 +107,6 @@ func exportAndSync(ctx context.Context, store Store, source Location, outputDire
 	// A failed download cancels ctx, so its error is the cause.
 	if downloadError := downloads.Wait(); downloadError != nil {
 		err = downloadError
-	}
-	if syncError := e.fileSystems.syncAll(syncOutput); syncError != nil {
-		err = errors.Join(err, fmt.Errorf("sync the output directory %q: %w", outputDirectory, syncError))
 	}
 	return e.summary, err
 }
@@ -146,25 +139,60 @@ func (e *exporter) downloadBatch(ctx context.Context, batch download) error {
 		return e.store.GetBatch(client.WithBuffer(ctx, &buffer), e.source.Bucket, keys)
 	})
 	var storeError error
+	var directoryNames []string
 	// Consecutive keys share a directory, which is resolved once.
 	for start, end := 0, 1; end <= len(results); end++ {
-		if end == len(results) || batch.files[end].directory != batch.files[start].directory {
-			if err := e.writeFiles(ctx, download{batch.keys[start:end], batch.files[start:end]}, results[start:end]); err != nil {
-				storeError = err
+		if end < len(results) && batch.files[end].directory == batch.files[start].directory {
+			continue
+		}
+		name := path.Clean(batch.files[start].directory)
+		if directory, err := e.openDirectory(name); err != nil {
+			for _, key := range batch.keys[start:end] {
+				e.addFailure(key, err)
 			}
-			start = end
+		} else {
+			part := download{batch.keys[start:end], batch.files[start:end]}
+			storeError = cmp.Or(e.writeFiles(ctx, directory, part, results[start:end]), directory.Close(), storeError)
+			directoryNames = append(directoryNames, name)
+		}
+		start = end
+	}
+	return errors.Join(storeError, e.syncDirectories(directoryNames))
+}
+
+// syncDirectories also syncs the ancestors of names, any of which an interrupted export may have created.
+func (e *exporter) syncDirectories(names []string) error {
+	var failures []error
+	isSynced := map[string]bool{}
+	for _, name := range names {
+		for ; !isSynced[name]; name = path.Dir(name) {
+			isSynced[name] = true
+			if err := syncPath(e.root, name); err != nil {
+				failures = append(failures, fmt.Errorf("sync the directory %q: %w", name, removePath(err)))
+			}
 		}
 	}
-	return storeError
+	return errors.Join(failures...)
 }
 
 // writeFiles writes tiles of one directory, and returns the last error that must end the export.
-func (e *exporter) writeFiles(ctx context.Context, batch download, results []client.Result) (storeError error) {
-	directory, directoryError := e.openDirectory(path.Clean(batch.files[0].directory))
-	if directoryError == nil {
-		defer directory.Close()
-		directoryError = e.fileSystems.addDirectory(directory)
+func (e *exporter) writeFiles(
+	ctx context.Context, directory *os.Root, batch download, results []client.Result,
+) (storeError error) {
+	fileMD5s, writeErrors := make([][md5.Size]byte, len(results)), make([]error, len(results))
+	// Only the replacement of a file waits for a sync. Concurrent creations would contend for the directory's lock.
+	writerCount := syncConcurrency
+	if e.wasEmpty {
+		writerCount = 1
 	}
+	sched.RunLimited(sched.Real{}, len(results), writerCount, func(index int) {
+		fileMD5s[index], writeErrors[index] = e.writeTile(ctx, directory, batch.files[index].name, &results[index])
+	})
+	sched.RunLimited(sched.Real{}, len(results), syncConcurrency, func(index int) {
+		if writeErrors[index] == nil {
+			writeErrors[index] = syncPath(directory, batch.files[index].name)
+		}
+	})
 	var writtenKeys []string
 	var records []manifestRecord
 	var writtenBytes int64
@@ -174,17 +202,9 @@ func (e *exporter) writeFiles(ctx context.Context, batch download, results []cli
 			storeError = fmt.Errorf("read %q: %w", key, result.Err)
 			continue
 		}
-		fileMD5, err := result.Info.MD5, cmp.Or(directoryError, result.Err)
-		if errors.Is(err, client.ErrLargeObject) {
-			fileMD5, err = e.downloadLargeObject(ctx, directory, batch.files[index].name, result.Info)
-		} else if err == nil {
-			err = writeFile(directory, batch.files[index].name, bytes.NewReader(result.Data))
-			if result.Info.GetPartCount() > 0 {
-				fileMD5 = md5.Sum(result.Data)
-			}
-		}
+		err := writeErrors[index]
 		if err == nil {
-			records = append(records, newManifestRecord(batch.files[index], &result.Info, fileMD5))
+			records = append(records, newManifestRecord(batch.files[index], &result.Info, fileMD5s[index]))
 			err = e.checkDuplicateFiles(key, batch.files[index])
 		}
 		if err != nil {
@@ -205,6 +225,22 @@ func (e *exporter) writeFiles(ctx context.Context, batch download, results []cli
 	}
 	e.addProgress(0, len(writtenKeys), writtenBytes)
 	return storeError
+}
+
+// writeTile returns the MD5 of the file.
+func (e *exporter) writeTile(
+	ctx context.Context, directory *os.Root, name string, result *client.Result,
+) ([md5.Size]byte, error) {
+	fileMD5 := result.Info.MD5
+	switch {
+	case errors.Is(result.Err, client.ErrLargeObject):
+		return e.downloadLargeObject(ctx, directory, name, result.Info)
+	case result.Err != nil:
+		return fileMD5, result.Err
+	case result.Info.GetPartCount() > 0:
+		fileMD5 = md5.Sum(result.Data)
+	}
+	return fileMD5, writeFile(directory, name, bytes.NewReader(result.Data))
 }
 
 // checkDuplicateFiles returns an error if an earlier export has left another file for key than written.
@@ -247,72 +283,4 @@ func (e *exporter) openDirectory(name string) (*os.Root, error) {
 		return nil, err
 	}
 	return e.root.OpenRoot(name)
-}
-
-// writeFile creates a new file, so that it cannot write through a symbolic or hard link.
-func writeFile(directory *os.Root, name string, content io.Reader) error {
-	err := createFile(directory, name, content, false)
-	if errors.Is(err, fs.ErrExist) {
-		return replaceFile(directory, name, content)
-	}
-	return err
-}
-
-func createFile(directory *os.Root, name string, content io.Reader, needsSync bool) error {
-	file, err := directory.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, 0o666)
-	if err != nil {
-		return err
-	}
-	if _, err = io.Copy(file, content); err == nil && needsSync {
-		err = file.Sync()
-	}
-	if closeError := file.Close(); err == nil {
-		err = closeError
-	}
-	if err != nil {
-		_ = directory.Remove(name) // A truncated tile must not look complete.
-	}
-	return err
-}
-
-// replaceFile keeps an existing regular file until its replacement is durable.
-func replaceFile(directory *os.Root, name string, content io.Reader) error {
-	info, err := directory.Lstat(name)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		return err
-	case info.IsDir():
-		if err := removeEmptyTree(directory, name); err != nil {
-			return err
-		}
-	case !info.Mode().IsRegular():
-		return fmt.Errorf("the destination is a symbolic link or a special file (mode %v)", info.Mode())
-	}
-	temporaryName := reservedPrefix + rand.Text()
-	if err := createFile(directory, temporaryName, content, info != nil); err != nil {
-		return err
-	}
-	err = directory.Rename(temporaryName, name)
-	if err != nil {
-		_ = directory.Remove(temporaryName)
-	}
-	return err
-}
-
-// removeEmptyTree removes the directory name, or returns errFileAndDirectory if it has anything but directories below it.
-func removeEmptyTree(parent *os.Root, name string) error {
-	entries, err := fs.ReadDir(parent.FS(), name)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		if !entry.IsDir() {
-			return errFileAndDirectory
-		}
-		if err := removeEmptyTree(parent, path.Join(name, entry.Name())); err != nil {
-			return err
-		}
-	}
-	return parent.Remove(name)
 }

@@ -164,9 +164,17 @@ func (w *manifestWriter) checkManifest(directory *os.Root) error {
 	return nil
 }
 
-// appendManifest adds records to the manifest of directory. Implied records are written only to an
-// existing manifest, where they replace those of an earlier export.
+// appendManifest is writeRecords, followed by a sync that does not hold the mutex.
 func (w *manifestWriter) appendManifest(directory *os.Root, records []manifestRecord) error {
+	if isChanged, err := w.writeRecords(directory, records); err != nil || !isChanged {
+		return err
+	}
+	return syncPath(directory, manifestName)
+}
+
+// writeRecords adds records to the manifest of directory. Implied records are written only to an
+// existing manifest, where they replace those of an earlier export.
+func (w *manifestWriter) writeRecords(directory *os.Root, records []manifestRecord) (isChanged bool, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	flags, previousSize := os.O_WRONLY|os.O_APPEND|syscall.O_NONBLOCK, int64(0)
@@ -176,12 +184,12 @@ func (w *manifestWriter) appendManifest(directory *os.Root, records []manifestRe
 	case isNew:
 		flags |= os.O_CREATE | os.O_EXCL
 	case err != nil:
-		return err
+		return false, err
 	case !info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Nlink > 1:
-		return errors.New("it is a link or a special file")
+		return false, errors.New("it is a link or a special file")
 	default:
 		if err := w.checkManifest(directory); err != nil {
-			return err
+			return false, err
 		}
 		previousSize = info.Size()
 	}
@@ -192,21 +200,21 @@ func (w *manifestWriter) appendManifest(directory *os.Root, records []manifestRe
 			continue
 		}
 		if err := encoder.Encode(record.mapTexts(escapeText)); err != nil {
-			return err
+			return false, err
 		}
 	}
 	if lines.Len() == 0 {
-		return nil
+		return false, nil
 	}
 	file, err := directory.OpenFile(manifestName, flags, 0o666)
 	if err != nil {
-		return err
+		return false, err
 	}
 	_, err = file.Write(lines.Bytes())
 	if err != nil {
 		_ = file.Truncate(previousSize) // An import refuses a partial record if this fails too.
 	}
-	return errors.Join(err, file.Close())
+	return true, errors.Join(err, file.Close())
 }
 
 // readManifest returns the records of the manifest at manifestPath by file name.

@@ -98,17 +98,22 @@ func (t *tracker) addSummary(counts Summary) {
 	t.observer.OnProgress(t.summary)
 }
 
-// addFailure removes the path from err, because it may hold control characters. Observers quote name.
-func (t *tracker) addFailure(name string, err error) {
+// removePath returns err without its file path, which may hold control characters.
+func removePath(err error) error {
 	if pathError, isPathError := errors.AsType[*fs.PathError](err); isPathError {
-		err = fmt.Errorf("%s: %w", pathError.Op, pathError.Err)
+		return fmt.Errorf("%s: %w", pathError.Op, pathError.Err)
 	} else if linkError, isLinkError := errors.AsType[*os.LinkError](err); isLinkError {
-		err = fmt.Errorf("%s: %w", linkError.Op, linkError.Err)
+		return fmt.Errorf("%s: %w", linkError.Op, linkError.Err)
 	}
+	return err
+}
+
+// addFailure leaves the quoting of name to the observer.
+func (t *tracker) addFailure(name string, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.summary.FailureCount++
-	t.observer.OnFailure(name, err)
+	t.observer.OnFailure(name, removePath(err))
 }
 
 // ensureBucket creates a missing bucket. A credential that may only write cannot, so it looks first.

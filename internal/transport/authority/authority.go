@@ -25,6 +25,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"stripeseal/internal/base/durable"
+
 	"github.com/BurntSushi/toml"
 )
 
@@ -63,7 +65,8 @@ type KeyPair struct {
 
 // Save writes the two files. Only its owner can read the key.
 func (p KeyPair) Save(certificatePath, keyPath string) error {
-	return errors.Join(os.WriteFile(certificatePath, []byte(p.Certificate), 0o644), os.WriteFile(keyPath, []byte(p.Key), 0o600))
+	return errors.Join(durable.WriteFile(certificatePath, []byte(p.Certificate), 0o644),
+		durable.WriteFile(keyPath, []byte(p.Key), 0o600))
 }
 
 func encodeCertificate(certificate []byte) string {
@@ -103,7 +106,7 @@ func newNodeTemplate() *x509.Certificate {
 
 // Create writes a new authority. The directory must be missing or empty.
 func Create(directory string, cluster Cluster) (*Authority, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
@@ -121,7 +124,7 @@ func Create(directory string, cluster Cluster) (*Authority, error) {
 	if err = errors.Join(err, keyPair.Save(filepath.Join(directory, CertificateFileName), filepath.Join(directory, keyFileName))); err != nil {
 		return nil, err
 	}
-	if err := os.WriteFile(filepath.Join(directory, clusterFileName), content, 0o600); err != nil {
+	if err := durable.WriteFile(filepath.Join(directory, clusterFileName), content, 0o600); err != nil {
 		return nil, err
 	}
 	return Load(directory)

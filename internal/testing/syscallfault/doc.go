@@ -1,0 +1,2 @@
+// Package syscallfault makes a system call fail in a test. It needs Linux.
+package syscallfault
