@@ -19,13 +19,18 @@ type LegalHold = clustermap.LegalHold
 // ErrLegalHold means that a legal hold forbids the request, which had no effect. It also matches ErrDenied.
 var ErrLegalHold = errors.New("forbidden by a legal hold")
 
+// ErrCreateOnly means that a key exists with other content or attributes, and the credential may only create keys.
+// The write of that key had no effect. It also matches ErrDenied.
+var ErrCreateOnly = errors.New("the credential may only create keys")
+
 // denial is an ErrDenied with the message of a node.
 type denial string
 
 func (d denial) Error() string { return ErrDenied.Error() + ": " + string(d) }
 
 func (d denial) Is(target error) bool {
-	return target == ErrDenied || target == ErrLegalHold && protocol.IsLegalHoldMessage(string(d))
+	return target == ErrDenied || target == ErrLegalHold && protocol.IsLegalHoldMessage(string(d)) ||
+		target == ErrCreateOnly && d == protocol.CreateOnlyMessage
 }
 
 // SetLegalHolds sets holds on bucket. Each needs a Name and a Reason, and an existing one is kept. Once it

@@ -137,6 +137,6 @@ func isConflict(err error) bool {
 
 // isFatalWriteError reports whether the destination would refuse the remaining tiles too, or has not answered in time.
 func isFatalWriteError(err error) bool {
-	isDenied := errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrLegalHold)
+	isDenied := errors.Is(err, client.ErrDenied) && !isKeyProtected(err)
 	return isDenied || errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrFull) || errors.Is(err, client.ErrNoSuchBucket) || errors.Is(err, context.Canceled)
 }

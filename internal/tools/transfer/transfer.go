@@ -130,7 +130,12 @@ func ensureBucket(ctx context.Context, store Store, name string) error {
 
 // isTileError reports whether err concerns one tile. Any other error of the store ends a transfer.
 func isTileError(err error) bool {
-	return errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrLegalHold)
+	return errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound) || isKeyProtected(err)
+}
+
+// isKeyProtected reports whether err denies the change of one existing key only.
+func isKeyProtected(err error) bool {
+	return errors.Is(err, client.ErrLegalHold) || errors.Is(err, client.ErrCreateOnly)
 }
 
 // runConcurrently calls process for the indexes below count. Each goroutine has a contiguous range,
