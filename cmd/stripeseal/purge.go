@@ -17,7 +17,7 @@ const (
 
 type purgeCommand struct {
 	prefixFlags
-	IsMissingOK bool `name:"missing-ok" help:"Exit with 0 even if the prefix is a directory of which the cluster has no record."`
+	IsMissingOK bool `name:"missing-ok" help:"Exit with 0 even if the cluster has no record of the prefix, as for a single key."`
 	IsJSON      bool `name:"json" help:"Print only the receipt, as JSON."`
 }
 
@@ -32,7 +32,7 @@ func (e pendingNodesError) Error() string {
 func (pendingNodesError) ExitCode() int { return purgePendingExitCode }
 
 func (c *purgeCommand) Help() string {
-	return fmt.Sprintf("Live tiles are kept, so delete them first. Open uploads to the selected keys are aborted. The exit code is 0 when the erasure is complete, %d while nodes are pending, and %d if the prefix is a directory (NAME/) that matches nothing.", purgePendingExitCode, purgeNoMatchExitCode)
+	return fmt.Sprintf("Live tiles are kept, so delete them first. Open uploads to the selected keys are aborted. The exit code is 0 when the erasure is complete, %d while nodes are pending, and %d if the cluster has no record that the prefix has had tiles.", purgePendingExitCode, purgeNoMatchExitCode)
 }
 
 func (c *purgeCommand) Run(ctx context.Context) error {
@@ -70,8 +70,8 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 	if len(result.PendingNodes) > 0 {
 		return pendingNodesError(result.PendingNodes)
 	}
-	if errors.Is(matchErr, errNoMatch) && c.isCatalogDirectory() && !c.IsMissingOK {
-		return unknownDirectoryError(c.Prefix)
+	if matchErr != nil && !c.IsMissingOK {
+		return unknownSelectionError(c.Prefix)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"stripeseal/client"
@@ -18,18 +19,15 @@ const deleteSearchPeriod = 30 * 24 * time.Hour
 
 var errNoMatch = errors.New("it matches no tile and no recently deleted directory")
 
-// unknownDirectoryError is the prefix of a purge that has matched nothing.
-type unknownDirectoryError string
+// unknownSelectionError is the prefix of a purge that has no evidence of a match.
+type unknownSelectionError string
 
-func (e unknownDirectoryError) Error() string {
-	return fmt.Sprintf("the cluster has no record of the directory %q; if it is spelled correctly, pass --missing-ok", string(e))
+func (e unknownSelectionError) Error() string {
+	return fmt.Sprintf("the cluster has no record of %q; if it is spelled correctly, pass --missing-ok", string(e))
 }
 
 // ExitCode implements kong.ExitCoder.
-func (unknownDirectoryError) ExitCode() int { return purgeNoMatchExitCode }
-
-// isCatalogDirectory is false for a prefix that may be a single key or a part of a slide, which have no records.
-func (c *purgeCommand) isCatalogDirectory() bool { return tile.GetLocalityPrefix(c.Prefix) == c.Prefix }
+func (unknownSelectionError) ExitCode() int { return purgeNoMatchExitCode }
 
 // checkSelectionKnown returns nil if the cluster confirms that a selected directory has had tiles.
 func (c *purgeCommand) checkSelectionKnown(ctx context.Context, connection *client.Client) error {
@@ -43,34 +41,47 @@ func (c *purgeCommand) checkSelectionKnown(ctx context.Context, connection *clie
 			return nil
 		}
 	}
-	if !c.isCatalogDirectory() {
-		return errNoMatch
+	result := errNoMatch
+	_, directories := tile.Scope(c.Prefix).Expand()
+	for _, directory := range directories {
+		// The log names only whole slides.
+		if tile.GetLocalityPrefix(directory) != directory {
+			continue
+		}
+		if err := c.checkAuditLog(ctx, connection, directory); err == nil {
+			return nil
+		} else if !errors.Is(err, errNoMatch) {
+			result = err
+		}
 	}
-	return c.checkAuditLog(ctx, connection)
+	return result
 }
 
-// hasOpenUpload reports whether the selected directory has an upload. It must precede the purge, which aborts them.
+// hasOpenUpload reports whether a selected key has an upload. It must precede the purge, which aborts them.
 func (c *purgeCommand) hasOpenUpload(ctx context.Context, connection *client.Client) bool {
-	if c.IsAll || !c.isCatalogDirectory() {
-		return false
-	}
-	page, err := connection.ListUploads(ctx, c.Bucket, client.ListUploadsOptions{Prefix: c.Prefix, Limit: 1})
-	return err == nil && len(page.Uploads) > 0
+	selection := c.getSelection()
+	return !c.IsAll && slices.ContainsFunc(slices.Concat(selection.Expand()), func(prefix string) bool {
+		page, err := connection.ListUploads(ctx, c.Bucket, client.ListUploadsOptions{Prefix: prefix, Limit: 1})
+		return err == nil && len(page.Uploads) > 0 && selection.Contains(page.Uploads[0].Key)
+	})
 }
 
 // checkAuditLog covers the directories that the nodes have forgotten in a restart. The purge has flushed the log.
 // It returns errNoMatch only if the log records deletes and was read without an error.
-func (c *purgeCommand) checkAuditLog(ctx context.Context, connection *client.Client) error {
+func (c *purgeCommand) checkAuditLog(ctx context.Context, connection *client.Client, directory string) error {
 	errFound, result := errors.New("the audit log has the directory"), errNoMatch
 	filter := auditlog.Filter{
-		Since: time.Now().Add(-deleteSearchPeriod), Bucket: c.Bucket, Slide: c.Prefix,
-		Actions: []audit.Action{audit.ActionDelete, audit.ActionExpire, audit.ActionUpload}, Outcomes: []audit.Outcome{audit.OutcomeOK},
+		Since: time.Now().Add(-deleteSearchPeriod), Bucket: c.Bucket, Slide: directory,
+		Actions:  []audit.Action{audit.ActionDelete, audit.ActionExpire, audit.ActionUpload, audit.ActionWrite},
+		Outcomes: []audit.Outcome{audit.OutcomeOK},
 	}
 	err := auditlog.Query(ctx, connection, filter, func(record *audit.Record) error {
 		switch {
 		case record.Action == audit.ActionGap || record.IsSummary:
 		case record.Action == audit.ActionDelete && record.Protocol != audit.ProtocolRPC:
 			result = errors.New("its only record is an S3 delete, which also succeeds for an absent key")
+		case record.Action == audit.ActionDelete && directory == audit.GetSlide(c.Prefix+".dzi"):
+			result = fmt.Errorf("its only record may be a delete of %q, which also succeeds for an absent key", c.Prefix+".dzi")
 		default:
 			return errFound
 		}

@@ -8,7 +8,6 @@ import (
 
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/testing/clustertest"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/tools/localcluster"
 )
 
@@ -16,7 +15,7 @@ func TestJSONOutputEscapesControlCharacters(t *testing.T) {
 	t.Parallel()
 	const text = "a\u009b2J"
 	cluster := startAuditedCluster(t, localcluster.Options{})
-	receipt := cluster.runCommand("purge", "--json", "--bucket", "slides", "--prefix", text)
+	receipt := cluster.runCommand("purge", "--json", "--missing-ok", "--bucket", "slides", "--prefix", text)
 	cluster.runCommand("legal-hold", "set", "--bucket", "slides", "--prefix", "held/", "--reason", text, "--name", "case")
 	for _, output := range []string{receipt, cluster.runCommand("legal-hold", "list", "--json")} {
 		if strings.Contains(output, text) || !strings.Contains(output, `a\u009b2J`) {
@@ -56,28 +55,26 @@ func TestPurgeTellsAMistypedDirectoryFromAPurgedOne(t *testing.T) {
 	}
 	clustertest.WaitForHealth(t, cluster.Cluster, status.HealthOK, time.Minute)
 	requireSubstring(t, runOnPrefix(0, "purge", "study/"), "purge is complete")
+	requireSubstring(t, runOnPrefix(0, "purge", "study"), "purge is complete")
 	runOnPrefix(purgeNoMatchExitCode, "purge", "stduy/")
 }
 
 // Without deletes in the audit log, a mistyped directory and one that was deleted before a restart meet the same state.
-func TestKnownBugMistypedPurgeExitsWithZeroWithoutAuditedDeletes(t *testing.T) {
+func TestMistypedPurgeFailsWithoutAuditedDeletes(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "a purge of a mistyped directory exited with 0", func(t *testing.T) {
-		cluster := startAuditedCluster(t, localcluster.Options{})
-		requireSuccess(t, "settings", "--dir", cluster.Options.Directory, "--audit", "admin")
-		if output, err := executeProgram(t, "purge", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "stduy/"); err == nil {
-			t.Errorf("a purge of a mistyped directory exited with 0:\n%s", output)
-		}
-	})
+	cluster := startAuditedCluster(t, localcluster.Options{})
+	requireSuccess(t, "settings", "--dir", cluster.Options.Directory, "--audit", "admin")
+	requireSubstring(t, cluster.runPurge(purgeNoMatchExitCode, "stduy/"), "check the spelling")
 }
 
-// A name without a final slash may be a single key, of whose deletion no record has the name.
-func TestKnownBugMistypedPurgeExitsWithZero(t *testing.T) {
+func TestMistypedPurgeOfANameFails(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "a purge of a mistyped prefix exited with 0", func(t *testing.T) {
-		cluster := startAuditedCluster(t, localcluster.Options{})
-		if output, err := executeProgram(t, "purge", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "stduy"); err == nil {
-			t.Errorf("a purge of a mistyped prefix exited with 0:\n%s", output)
-		}
-	})
+	cluster := startAuditedCluster(t, localcluster.Options{})
+	cluster.sendS3(http.StatusOK, cluster.GetClientConfig(), "PUT /slides/study_files/1/tile", nil)
+	for _, prefix := range []string{"stduy", "study_files/2/", "study_files/1/tiel"} {
+		cluster.runCommand("delete", "--bucket", "slides", "--prefix", prefix)
+		requireSubstring(t, cluster.runPurge(purgeNoMatchExitCode, prefix), "--missing-ok")
+		cluster.runPurge(0, prefix, "--missing-ok")
+	}
+	cluster.runPurge(purgeNoMatchExitCode, "stduy", "--partial")
 }
