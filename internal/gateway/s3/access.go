@@ -149,10 +149,15 @@ func (r *request) checkExpiry(expiresAt time.Time) error {
 // tile's own headers are. A max-age would not do: a browser ignores it when the user goes back to a
 // page, and it outlasts a revocation.
 func (r *request) restrictCaching() {
-	if r.Query.Has(TokenParameter) || sigv4.IsPresigned(r.Query) {
+	if r.isSignedByURL() {
 		r.setHeader("Cache-Control", "private, no-store")
 		r.exchange.Response.Header.Del("Expires")
 	}
+}
+
+// isSignedByURL reports whether the request has a token or is presigned.
+func (r *request) isSignedByURL() bool {
+	return r.Query.Has(TokenParameter) || sigv4.IsPresigned(r.Query)
 }
 
 // explainMissingSignature returns err, unless the request is signed in a way that is not supported.

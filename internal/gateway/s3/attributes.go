@@ -85,11 +85,17 @@ func (r *request) setAttributeHeaders(attributes *client.Attributes) {
 	r.setHeader("Content-Encoding", cmp.Or(r.Query.Get("response-content-encoding"), attributes.ContentEncoding))
 	r.setHeader("Content-Disposition", cmp.Or(r.Query.Get("response-content-disposition"), attributes.ContentDisposition))
 	r.setHeader("Content-Language", cmp.Or(r.Query.Get("response-content-language"), attributes.ContentLanguage))
+	omittedCount := 0
 	for name, value := range attributes.Metadata {
 		// The Go client can store a name that is not valid in a header.
 		if httpguts.ValidHeaderFieldName(name) {
 			r.exchange.Response.Header.Set(metadataPrefix+name, value)
+		} else {
+			omittedCount++
 		}
+	}
+	if omittedCount > 0 {
+		r.setHeader("x-amz-missing-meta", strconv.Itoa(omittedCount))
 	}
 	if r.Headers.Has(exactAttributesHeader) {
 		r.setHeader(exactAttributesHeader, formatExactAttributes(attributes))

@@ -9,7 +9,11 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 )
 
-const maxBucketListCount = 10000
+const (
+	maxBucketListCount = 10000
+	// defaultRegion is the region that an empty LocationConstraint stands for. Requests may name any.
+	defaultRegion = "us-east-1"
+)
 
 // createBucket serves CreateBucket. Upload tools call it on existing buckets, so a credential
 // without the admin verb gets BucketAlreadyOwnedByYou for those.
@@ -53,6 +57,15 @@ func (r *request) headBucket() error {
 	return err
 }
 
+// describeBucket serves HeadBucket.
+func (r *request) describeBucket() error {
+	if err := r.headBucket(); err != nil {
+		return err
+	}
+	r.setHeader("x-amz-bucket-region", defaultRegion)
+	return nil
+}
+
 func (r *request) deleteBucket() error {
 	return r.setNoContent(r.server.store.DeleteBucket(r.connection.ctx, r.bucket))
 }
@@ -76,28 +89,32 @@ func (r *request) listBuckets() error {
 	if err != nil {
 		return err
 	}
+	if limit == 0 {
+		return newBadRequest("InvalidArgument", "max-buckets must be at least 1")
+	}
 	buckets, err := r.server.store.ListBuckets(r.connection.ctx)
 	if err != nil {
 		return err
 	}
-	type bucketEntry struct{ Name, CreationDate string }
+	type bucketEntry struct{ Name, CreationDate, BucketRegion string }
 	var response struct {
-		XMLName           xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListAllMyBucketsResult"`
-		Owner             *owner
-		Buckets           struct{ Bucket []bucketEntry }
-		ContinuationToken string `xml:",omitempty"`
+		XMLName                   xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListAllMyBucketsResult"`
+		Owner                     *owner
+		Buckets                   struct{ Bucket []bucketEntry }
+		ContinuationToken, Prefix string `xml:",omitempty"`
 	}
-	response.Owner = clusterOwner
+	response.Owner, response.Prefix = clusterOwner, r.Query.Get("prefix")
 	previousName := r.Query.Get("continuation-token")
 	for _, bucket := range buckets {
-		if bucket.Name <= previousName || !strings.HasPrefix(bucket.Name, r.Query.Get("prefix")) || !r.scope.MaySeeBucket(bucket.Name) {
+		if bucket.Name <= previousName || !strings.HasPrefix(bucket.Name, response.Prefix) || !r.scope.MaySeeBucket(bucket.Name) {
 			continue
 		}
 		if len(response.Buckets.Bucket) == limit {
 			response.ContinuationToken = previousName
 			break
 		}
-		response.Buckets.Bucket = append(response.Buckets.Bucket, bucketEntry{bucket.Name, formatXMLTime(bucket.CreatedAt)})
+		entry := bucketEntry{bucket.Name, formatXMLTime(bucket.CreatedAt), defaultRegion}
+		response.Buckets.Bucket = append(response.Buckets.Bucket, entry)
 		previousName = bucket.Name
 	}
 	return writeXML(r.exchange, response)

@@ -61,6 +61,14 @@ func matchesETag(list string, info *client.Info) bool {
 	return list == "*"
 }
 
+// matchesIfRange reports whether validator is the ETag or exactly the modification time of info.
+func matchesIfRange(validator string, info *client.Info) bool {
+	if date, err := http.ParseTime(validator); err == nil {
+		return date.Unix() == info.ModifiedAt.Unix()
+	}
+	return validator != "*" && matchesETag(validator, info)
+}
+
 func isModifiedSince(date string, info *client.Info) (isModified, isValid bool) {
 	if date == "" {
 		return false, false
@@ -115,6 +123,8 @@ func parseRange(header string, size int) (start, end, status int) {
 	first, hasFirst := parseOffset(firstText, size)
 	last, hasLast := parseOffset(lastText, size)
 	switch {
+	case firstText == "" && hasLast && size == 0 && strings.Trim(lastText, "0") != "":
+		return 0, 0, http.StatusOK // The range is satisfiable, but no Content-Range describes it.
 	case firstText == "" && hasLast:
 		start, end = size-last, size
 	case hasFirst && lastText == "":

@@ -84,11 +84,12 @@ func (r *request) copyTile(header string, target client.Tile) error {
 	if err != nil {
 		return err
 	}
+	r.setExpirationHeader(info.ModifiedAt)
 	return writeXML(r.exchange, struct {
 		XMLName      xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CopyObjectResult"`
 		LastModified string
-		ETag         string
-	}{LastModified: formatXMLTime(info.ModifiedAt), ETag: string(appendETag(nil, &info.MD5, info.GetPartCount()))})
+		digestElements
+	}{LastModified: formatXMLTime(info.ModifiedAt), digestElements: newDigestElements(&info)})
 }
 
 // qualifyFailedCopy returns errPreconditionFailed, or an unknown outcome if the same request has already changed its key.

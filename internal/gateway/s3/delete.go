@@ -39,9 +39,10 @@ type deleteEntry struct {
 var deleteStructure = xmlStructure{containers: []string{"Delete", "Object"}, leaves: []string{"Key", "VersionId", "ETag"}, repeatable: "Object"}
 
 type deleteOutcome struct {
-	Key     keyText
-	Code    string `xml:",omitempty"`
-	Message string `xml:",omitempty"`
+	Key       keyText
+	VersionID string `xml:"VersionId,omitempty"`
+	Code      string `xml:",omitempty"`
+	Message   string `xml:",omitempty"`
 }
 
 // deleteTiles serves DeleteObjects.
@@ -77,15 +78,17 @@ func (r *request) deleteTiles() error {
 	r.audit.hasRecordedTiles = true
 	r.recordTiles(audit.ActionDelete, len(failures), func(index int) (string, error) { return document.Entries[index].Key, failures[index] })
 	for index, err := range failures {
-		key := newKeyText(document.Entries[index].Key)
+		entry := document.Entries[index]
+		outcome := deleteOutcome{Key: newKeyText(entry.Key), VersionID: entry.VersionID}
 		switch {
 		case errors.Is(err, client.ErrNoSuchBucket):
 			return err
 		case err != nil:
 			failure := convertError(err)
-			response.Errors = append(response.Errors, deleteOutcome{Key: key, Code: failure.Code, Message: failure.Message})
+			outcome.Code, outcome.Message = failure.Code, failure.Message
+			response.Errors = append(response.Errors, outcome)
 		case !document.Quiet:
-			response.Deleted = append(response.Deleted, deleteOutcome{Key: key})
+			response.Deleted = append(response.Deleted, outcome)
 		}
 	}
 	return writeXML(r.exchange, response)

@@ -100,7 +100,7 @@ func TestPresignedPutIgnoresOnlyAPlaceholderChecksum(t *testing.T) {
 func TestAbsoluteFormTarget(t *testing.T) {
 	gateway := startGateway(t, Config{})
 	gateway.checkRequest("200", adminKey, "PUT", "/tiles/k", "data")
-	for authority, expected := range map[string]string{gateway.address: "200", "other.invalid": "403 SignatureDoesNotMatch"} {
+	for authority, expected := range map[string]string{gateway.address: "200", "other.invalid": "400 InvalidURI"} {
 		head := strings.Replace(gateway.formatHead(adminKey, "GET", "/tiles/k"), "GET ", "GET http://"+authority, 1)
 		checkEqual(t, "outcome for "+authority, gateway.sendText(head).outcome, expected)
 	}

@@ -115,7 +115,10 @@ func (r *request) getLifecycle() error {
 	if len(bucket.Lifecycle) == 0 {
 		return newError(http.StatusNotFound, "NoSuchLifecycleConfiguration", "the bucket has no lifecycle configuration")
 	}
-	var document lifecycleConfiguration
+	var document struct {
+		XMLName xml.Name        `xml:"http://s3.amazonaws.com/doc/2006-03-01/ LifecycleConfiguration"`
+		Rules   []lifecycleRule `xml:"Rule"`
+	}
 	for _, rule := range bucket.Lifecycle {
 		element := lifecycleRule{ID: rule.ID, Status: "Disabled"}
 		if rule.IsEnabled {

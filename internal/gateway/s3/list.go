@@ -118,9 +118,14 @@ func (l *listResponse) addPage(page client.ListPage, hasOwner bool) {
 		info := &page.Tiles[index]
 		buffer = l.appendKey(append(buffer, "<Contents><Key>"...), info.Key)
 		buffer = appendXMLTime(append(buffer, "</Key><LastModified>"...), info.ModifiedAt)
-		buffer = appendPartCount(hex.AppendEncode(append(buffer, "</LastModified><ETag>&#34;"...), info.MD5[:]), info.GetPartCount())
-		buffer = strconv.AppendInt(append(buffer, "&#34;</ETag><Size>"...), int64(info.Size), 10)
+		buffer = appendPartCount(hex.AppendEncode(append(buffer, "</LastModified><ETag>&quot;"...), info.MD5[:]), info.GetPartCount())
+		buffer = strconv.AppendInt(append(buffer, "&quot;</ETag><Size>"...), int64(info.Size), 10)
 		buffer = append(buffer, "</Size><StorageClass>STANDARD</StorageClass>"...)
+		if checksum, _ := parseStoredChecksum(&info.Attributes); checksum.algorithm != nil {
+			buffer = append(append(buffer, "<ChecksumAlgorithm>"...), checksum.algorithm.name...)
+			buffer = append(append(buffer, "</ChecksumAlgorithm><ChecksumType>"...), checksum.kind...)
+			buffer = append(buffer, "</ChecksumType>"...)
+		}
 		if hasOwner {
 			buffer = append(buffer, "<Owner><ID>"+ownerName+"</ID><DisplayName>"+ownerName+"</DisplayName></Owner>"...)
 		}

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"stripeseal/client"
+	"stripeseal/internal/gateway/sigv4"
 )
 
 const (
@@ -223,24 +224,23 @@ func (r *request) completeUpload() error {
 	if err != nil {
 		return err
 	}
-	checksum, partCount := parseStoredChecksum(&info.Attributes)
+	r.setExpirationHeader(info.ModifiedAt)
 	return writeXML(r.exchange, struct {
-		XMLName      xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`
-		Location     keyText
-		Bucket       string
-		Key          keyText
-		ETag         string
-		Checksum     *checksumElement
-		ChecksumType string `xml:",omitempty"`
-	}{
-		Location: newKeyText(r.getEscapedPath()), Bucket: r.bucket, Key: newKeyText(r.key), ETag: string(appendETag(nil, &info.MD5, info.GetPartCount())),
-		Checksum: newChecksumElement(checksum.algorithm, info.Attributes.Checksum, partCount), ChecksumType: checksum.kind,
-	})
+		XMLName  xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`
+		Location string
+		Bucket   string
+		Key      keyText
+		digestElements
+	}{Location: r.formatURL(), Bucket: r.bucket, Key: newKeyText(r.key), digestElements: newDigestElements(&info)})
 }
 
-func (r *request) getEscapedPath() string {
-	path, _, _ := strings.Cut(string(r.exchange.Request.Header.RequestURI()), "?")
-	return path
+// formatURL returns the URL of the request without its query.
+func (r *request) formatURL() string {
+	scheme := "http://"
+	if r.server.config.TLS != nil {
+		scheme = "https://"
+	}
+	return string(sigv4.AppendEscapedPath([]byte(scheme+r.Headers.Get("host")), r.Path))
 }
 
 func (r *request) commitParts(requested []completedPart, expected expectedChecksum) (info client.Info, err error) {

@@ -169,10 +169,31 @@ type checksumElement struct {
 	Value   string `xml:",chardata"`
 }
 
+// MarshalXML implements xml.Marshaler. The default encoding would take the element out of its parent's namespace.
+func (c *checksumElement) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) error {
+	return encoder.EncodeElement(c.Value, xml.StartElement{Name: c.XMLName})
+}
+
 // newChecksumElement returns nil if algorithm is nil.
 func newChecksumElement(algorithm *checksumAlgorithm, checksum []byte, partCount int) *checksumElement {
 	if algorithm == nil {
 		return nil
 	}
 	return &checksumElement{xml.Name{Local: checksumElementPrefix + algorithm.name}, formatChecksum(checksum, partCount)}
+}
+
+// digestElements describe the content of an object in the result of a copy or a completion.
+type digestElements struct {
+	ETag         string
+	Checksum     *checksumElement
+	ChecksumType string `xml:",omitempty"`
+}
+
+func newDigestElements(info *client.Info) digestElements {
+	checksum, partCount := parseStoredChecksum(&info.Attributes)
+	return digestElements{
+		ETag:         string(appendETag(nil, &info.MD5, info.GetPartCount())),
+		Checksum:     newChecksumElement(checksum.algorithm, info.Attributes.Checksum, partCount),
+		ChecksumType: checksum.kind,
+	}
 }

@@ -52,6 +52,7 @@ func (r *request) putLargeObject(target client.Tile) error {
 	if err != nil {
 		return err
 	}
+	r.setExpirationHeader(info.ModifiedAt)
 	r.setETag(&info.MD5, 0)
 	r.setChecksumHeaders(&info.Attributes)
 	return nil

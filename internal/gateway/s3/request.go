@@ -1,7 +1,9 @@
 package s3
 
 import (
+	"bytes"
 	"net/http"
+	"net/textproto"
 	"net/url"
 	"strings"
 	"time"
@@ -52,16 +54,35 @@ func (r *request) parse() error {
 	header := &r.exchange.Request.Header
 	r.scratch = append(append(r.scratch[:0], header.Method()...), '\n')
 	r.scratch = append(append(r.scratch, header.RequestURI()...), '\n')
-	for name, value := range header.All() {
+	r.scratch = appendHeaderLines(r.scratch, header.RawHeaders())
+	return r.parseLines(string(r.scratch))
+}
+
+// appendHeaderLines appends a line for the lowercase name and one for the value of each header in block, which the
+// HTTP server has validated. The server's own fields would break signatures, because it rewrites some values.
+func appendHeaderLines(buffer, block []byte) []byte {
+	for line := range bytes.Lines(block) {
+		if line[0] == ' ' || line[0] == '\t' { // A folded line continues the previous value.
+			buffer, line = buffer[:len(buffer)-1], textproto.TrimBytes(line)
+			if buffer[len(buffer)-1] != '\n' && len(line) > 0 {
+				buffer = append(buffer, ' ')
+			}
+			buffer = append(append(buffer, line...), '\n')
+			continue
+		}
+		name, value, isHeader := bytes.Cut(line, []byte(":"))
+		if !isHeader {
+			break
+		}
 		for _, character := range name {
 			if 'A' <= character && character <= 'Z' {
 				character += 'a' - 'A'
 			}
-			r.scratch = append(r.scratch, character)
+			buffer = append(buffer, character)
 		}
-		r.scratch = append(append(append(r.scratch, '\n'), value...), '\n')
+		buffer = append(append(append(buffer, '\n'), textproto.TrimBytes(value)...), '\n')
 	}
-	return r.parseLines(string(r.scratch))
+	return buffer
 }
 
 // parseLines parses the lines method, target, and then each header's name and value.

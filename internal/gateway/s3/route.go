@@ -68,7 +68,7 @@ var operations = []operation{
 	{bucketResource, http.MethodGet, "lifecycle", nil, clustermap.VerbAdmin, nil, (*request).getLifecycle},
 	{bucketResource, http.MethodGet, "cors", nil, clustermap.VerbAdmin, nil, (*request).getCORS},
 	{bucketResource, http.MethodGet, "", listParameters, "", nil, (*request).listTiles},
-	{bucketResource, http.MethodHead, "", nil, "", nil, (*request).headBucket},
+	{bucketResource, http.MethodHead, "", nil, "", nil, (*request).describeBucket},
 	{bucketResource, http.MethodPost, issueTicketParameter, []string{preparePutsParameter}, "", limitTo(maxKeyListSize), (*request).issueTicket},
 	{bucketResource, http.MethodPost, "delete", ticketParameters, "", limitTo(maxDeleteDocumentSize), (*request).deleteTiles},
 	{bucketResource, http.MethodPut, extractParameter, ticketParameters, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},

@@ -45,6 +45,7 @@ func (r *request) setTileResponse(data []byte, info *client.Info) error {
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setCacheHeaders(info)
 	r.setAttributeHeaders(&info.Attributes)
+	r.setExpirationHeader(info.ModifiedAt)
 	switch {
 	case r.Method == http.MethodHead:
 		r.exchange.Response.Header.SetContentLength(end - start)
@@ -62,7 +63,7 @@ func (r *request) selectRange(info *client.Info) (start, end, status int, err er
 		return r.selectPart(info)
 	}
 	rangeHeader := r.Headers.Get("range")
-	if ifRange := r.Headers.Get("if-range"); ifRange != "" && !matchesETag(ifRange, info) {
+	if ifRange := r.Headers.Get("if-range"); ifRange != "" && !matchesIfRange(ifRange, info) {
 		rangeHeader = ""
 	}
 	start, end, status = parseRange(rangeHeader, info.Size)
@@ -105,9 +106,11 @@ func (r *request) putTile() (err error) {
 	startedAt := sched.Real{}.Now()
 	r.server.puts.startPut(startedAt)
 	defer func() { r.server.puts.finishPut(startedAt, sched.Real{}.Now(), err == nil) }()
-	if _, err = r.server.store.Put(r.connection.ctx, r.bucket, tile); err != nil {
+	info, err := r.server.store.Put(r.connection.ctx, r.bucket, tile)
+	if err != nil {
 		return err
 	}
+	r.setExpirationHeader(info.ModifiedAt)
 	r.setETag(tile.MD5, 0)
 	r.setChecksumHeaders(&tile.Attributes)
 	return nil

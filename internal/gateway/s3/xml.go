@@ -26,7 +26,13 @@ func writeXML(exchange *fasthttp.RequestCtx, document any) error {
 	return nil
 }
 
+// setXMLBody replaces the numeric references of encoding/xml by the entities that S3 sends. The AWS Common Runtime
+// decodes only those.
 func setXMLBody(exchange *fasthttp.RequestCtx, body []byte) {
+	if bytes.Contains(body, []byte("&#3")) {
+		body = bytes.ReplaceAll(body, []byte("&#34;"), []byte("&quot;"))
+		body = bytes.ReplaceAll(body, []byte("&#39;"), []byte("&apos;"))
+	}
 	exchange.SetContentType("application/xml")
 	exchange.Response.SetBodyRaw(body)
 }

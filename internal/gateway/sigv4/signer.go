@@ -24,7 +24,7 @@ func NewSigner(accessKey, secretKey, region string) *Signer {
 
 // Sign returns the values of the x-amz-date and Authorization headers of request. The caller also
 // sends host as Host, payloadHash as x-amz-content-sha256, and request.Headers, which are further
-// headers to sign, with distinct names. authorization is valid until the next call. For a request
+// headers to sign. authorization is valid until the next call. For a request
 // without Query or Headers, Sign allocates only when the second of now changes.
 func (s *Signer) Sign(request Request, host, payloadHash string, now time.Time) (timestamp string, authorization []byte) {
 	if s.timestamp == "" || s.second != now.Unix() {
@@ -40,7 +40,7 @@ func (s *Signer) Sign(request Request, host, payloadHash string, now time.Time) 
 			names[index] = header.Name
 		}
 		slices.Sort(names)
-		signedHeaders = strings.Join(names, ";")
+		signedHeaders = strings.Join(slices.Compact(names), ";")
 	}
 	request.Headers = s.headers
 	signature := s.calculator.signRequest(&request, signedHeaders, payloadHash, s.timestamp)
