@@ -12,18 +12,33 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"stripeseal/internal/testing/knownbug"
 )
 
 // Closing the sockets of blocked responses leaves the kernel with the same bytes as a kill of the process.
 func TestKilledGatewayCutsAnArchiveWhereTarFails(t *testing.T) {
 	t.Parallel()
+	t.Run("default", func(t *testing.T) { checkArchivesOfKilledGateway(t, 0) })
+	t.Run("tcp_notsent_lowat", func(t *testing.T) { checkArchivesOfKilledGateway(t, 16384) })
+}
+
+// checkArchivesOfKilledGateway gives each accepted socket unsentLimit, as the machine's setting does.
+func checkArchivesOfKilledGateway(t *testing.T, unsentLimit int) {
 	const tileSize, memberSize, contentStart = 100, 4 * tarBlockSize, 3 * tarBlockSize
 	gateway := startGateway(t, Config{})
 	keys := encodeKeys(gateway.store.putArchiveTiles(8000, tileSize)...)
 	for index := range 6 {
 		socket := gateway.dial()
 		requireNoError(t, socket.(*net.TCPConn).SetReadBuffer(100_000+7001*index))
+		writeText(t, socket, gateway.formatHead(adminKey, "HEAD", "/tiles"))
+		gateway.readResponse(socket, "HEAD")
+		for open := range gateway.server.openConnections.Range {
+			_ = open.(*connection).socket.Control(func(descriptor uintptr) { // An earlier one is closed already.
+				requireNoError(t, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit))
+			})
+		}
 		writeText(t, socket, gateway.formatHead(adminKey, "POST", "/tiles?archive=tar", fmt.Sprint("content-length: ", len(keys)))+keys)
 		response, err := http.ReadResponse(bufio.NewReader(socket), nil)
 		requireNoError(t, err)

@@ -194,6 +194,9 @@ func (t *tarResponse) appendFraming(format string, arguments ...any) {
 
 func (t *tarResponse) startResponse() error {
 	r := t.request
+	if err := r.connection.socket.RemoveUnsentLimit(); err != nil {
+		return fmt.Errorf("configure the socket: %w", err)
+	}
 	header := &r.exchange.Response.Header
 	r.setHeader("Content-Type", "application/x-tar")
 	r.setHeader("Cache-Control", "private, no-store")

@@ -2,9 +2,20 @@ package rawsocket
 
 import (
 	"errors"
+	"math"
 
 	"golang.org/x/sys/unix"
 )
+
+// RemoveUnsentLimit overrides the machine's tcp_notsent_lowat, with which a Write can block although the send
+// buffer has space. It must precede WaitForSendSpace.
+func (c *Conn) RemoveUnsentLimit() error {
+	var callError error
+	err := c.Control(func(descriptor uintptr) {
+		callError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, math.MaxInt32)
+	})
+	return errors.Join(err, callError)
+}
 
 // WaitForSendSpace waits until the socket is writable, and returns a size that Linux then accepts in one Write
 // without blocking: a writable socket has a third of its buffer free. It counts as a Write.
