@@ -21,6 +21,7 @@ const (
 	archiveParameter    = "archive"
 	missingParameter    = "missing"
 	startAfterParameter = "start-after"
+	gzipFormat          = "tar.gz"
 
 	maxKeyListCount = 100_000
 	maxKeyListSize  = 16 << 20
@@ -85,8 +86,8 @@ func (a archiveAccess) checkValidity() error {
 // getKeyArchive serves POST /BUCKET?archive=tar. It looks up every key before the response starts, so
 // that a missing one gets a status, and so that batches can be limited by size.
 func (r *request) getKeyArchive() error {
-	if r.Query.Get(archiveParameter) != "tar" {
-		return newNotImplemented("a POST with a value of %s other than tar", archiveParameter)
+	if format := r.Query.Get(archiveParameter); format != "tar" && format != gzipFormat {
+		return newNotImplemented("a POST with a value of %s other than tar and tar.gz", archiveParameter)
 	}
 	missingText, skipsMissing := r.Query.Lookup(missingParameter)
 	if skipsMissing && missingText != "skip" {
@@ -206,8 +207,8 @@ func describeKeyError(key string, err error) error {
 // getPrefixArchive serves GET /BUCKET/PREFIX?archive=tar and ?archive=keys.
 func (r *request) getPrefixArchive() error {
 	format := r.Query.Get(archiveParameter)
-	if format != "tar" && format != "keys" {
-		return newNotImplemented("a value of %s other than tar and keys", archiveParameter)
+	if format != "tar" && format != gzipFormat && format != "keys" {
+		return newNotImplemented("a value of %s other than tar, tar.gz and keys", archiveParameter)
 	}
 	access, err := r.getArchiveAccess()
 	if err != nil {

@@ -16,6 +16,7 @@ const (
 	maxTLSChunkSize = 12 << 10
 	// chunkHeaderFormat has a fixed width, so that it can be filled in after the content.
 	chunkHeaderFormat = "%06x\r\n"
+	lastChunk         = "0\r\n\r\n"
 )
 
 // tarResponse sends a tar stream of unknown length, so that no early end looks complete.
@@ -37,6 +38,8 @@ type tarResponse struct {
 	maxOutputSize int
 	// sentSize is the bytes written since the last renewal of the deadline.
 	sentSize int
+	// gzip is nil for a plain tar.
+	gzip *gzipEncoder
 }
 
 func (t *tarResponse) isChunked() bool { return t.request.exchange.Request.Header.IsHTTP11() }
@@ -85,7 +88,7 @@ func (t *tarResponse) padMember(size int) {
 func (t *tarResponse) finish() error {
 	err := t.sendAfterWithheld(func() error {
 		t.output = append(t.output, make([]byte, 2*tarBlockSize)...)
-		return t.sendChunk("0\r\n\r\n")
+		return t.sendChunk(lastChunk)
 	})
 	if err != nil || t.isChunked() {
 		return err
@@ -163,6 +166,9 @@ func (t *tarResponse) startChunk() error {
 
 // sendChunk writes output, and trailer if the body is chunked.
 func (t *tarResponse) sendChunk(trailer string) error {
+	if t.gzip != nil {
+		t.output = append(t.output[:t.contentStart], t.gzip.encodePart(t.output[t.contentStart:], trailer == lastChunk)...)
+	}
 	chunk, contentSize := t.output, len(t.output)-t.contentStart
 	// An empty chunk would end the body.
 	if t.output = t.output[:t.chunkStart]; contentSize > 0 {
@@ -198,7 +204,11 @@ func (t *tarResponse) startResponse() error {
 		return fmt.Errorf("configure the socket: %w", err)
 	}
 	header := &r.exchange.Response.Header
-	r.setHeader("Content-Type", "application/x-tar")
+	contentType := "application/x-tar"
+	if r.Query.Get(archiveParameter) == gzipFormat {
+		contentType, t.gzip = "application/gzip", newGzipEncoder()
+	}
+	r.setHeader("Content-Type", contentType)
 	r.setHeader("Cache-Control", "private, no-store")
 	// nginx would otherwise spool the stream to its disk.
 	r.setHeader("X-Accel-Buffering", "no")
