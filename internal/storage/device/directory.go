@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"stripeseal/internal/base/durable"
 	"stripeseal/internal/base/sched"
 )
 
@@ -63,7 +65,7 @@ func makeDirectory(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(parent)
+	return durable.SyncDirectory(parent)
 }
 
 // GetPath returns the argument of OpenDirectory.
@@ -86,14 +88,6 @@ func markNoSpace(err error) error {
 		return fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
 	return err
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 type directoryBackend struct {
@@ -166,11 +160,15 @@ func (b *directoryBackend) installFile(name string, fill func(*os.File) error) e
 		return markNoSpace(err)
 	}
 	b.dropWriteCache(name)
-	return markNoSpace(syncDirectory(b.path))
+	return markNoSpace(durable.SyncDirectory(b.path))
 }
 
 func (b *directoryBackend) create(name string, size int64) (backendFile, error) {
-	if err := b.installFile(name, func(file *os.File) error { return file.Truncate(size) }); err != nil {
+	err := b.installFile(name, func(file *os.File) error { return file.Truncate(size) })
+	if errors.Is(err, syscall.EFBIG) {
+		return nil, fmt.Errorf("%w: the size is %d bytes, and on ext4 a file must be smaller than 16 TiB; "+
+			"use XFS, the raw device or a smaller size", err, size)
+	} else if err != nil {
 		return nil, err
 	}
 	return b.open(name)
@@ -188,7 +186,7 @@ func (b *directoryBackend) remove(name string) error {
 		return err
 	}
 	b.dropWriteCache(name)
-	return syncDirectory(b.path)
+	return durable.SyncDirectory(b.path)
 }
 
 func (b *directoryBackend) list() ([]string, error) {
