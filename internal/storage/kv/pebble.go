@@ -270,7 +270,7 @@ func (p *Pebble) runMonitor() {
 		// Each lookup would then read a filter, and the slow iterator would retain yet more memtables.
 		excessSize := max(int64(metrics.MemTable.Size+metrics.MemTable.ZombieSize)-chargedMemTableCount*p.options.MemTableSize, 0)
 		releasePrevious := releaseCredit
-		releaseCredit = p.cache.Reserve(-int(excessSize))
+		releaseCredit = extendCache(p.cache, excessSize)
 		releasePrevious()
 		timeout := sched.Forever
 		if metrics.Flush.NumInProgress > 0 || metrics.MemTable.Count > 1 || excessSize > 0 || p.isOverloaded.Load() {
