@@ -199,6 +199,7 @@ func planInitialMap(options BootstrapOptions, members []membershipResponse) (*de
 	options.Settings.Level = chooseInitialLevel(options.Settings.Level, members)
 	credential = limitTokenLifetime(credential)
 	initial := (&state{Map: clustermap.Map{ClusterID: options.ClusterID, Settings: options.Settings}}).newDelta()
+	var nodes []clustermap.Node
 	for index, member := range members {
 		if member.NodeID != 0 {
 			return nil, fmt.Errorf("node %s already belongs to cluster %s", member.Address, member.ClusterID)
@@ -206,11 +207,15 @@ func planInitialMap(options BootstrapOptions, members []membershipResponse) (*de
 		if member.BootstrapNodeRefusal != nil && *member.BootstrapNodeRefusal != "" {
 			return nil, fmt.Errorf("node %s: %s", member.Address, *member.BootstrapNodeRefusal)
 		}
-		if slices.ContainsFunc(initial.Nodes, func(other nodeRecord) bool { return other.Address == member.Address }) {
+		if slices.ContainsFunc(nodes, func(other clustermap.Node) bool { return other.Address == member.Address }) {
 			return nil, fmt.Errorf("node %s is listed twice", member.Address)
 		}
 		node := clustermap.Node{ID: clustermap.NodeID(index + 1), State: clustermap.NodeUp, Incarnation: member.Incarnation}
 		member.copyTo(&node)
+		nodes = append(nodes, node)
+	}
+	clustermap.UnifyRacks(nodes)
+	for _, node := range nodes {
 		initial.setNode(nodeRecord{Node: node})
 	}
 	interleaveRacks(initial.Nodes)

@@ -42,7 +42,11 @@ type Location struct {
 }
 
 func (l Location) copyTo(node *clustermap.Node) {
-	node.Address, node.S3Endpoint, node.Rack = l.Address, l.S3Endpoint, l.Rack
+	node.Address, node.S3Endpoint = l.Address, l.S3Endpoint
+	// The spelling that clustermap.UnifyRacks has chosen stays.
+	if !clustermap.IsSameRack(node.Rack, l.Rack) {
+		node.Rack = l.Rack
+	}
 }
 
 // planNodeState returns node as its last heartbeat describes it, or as down or lost after silence.

@@ -78,6 +78,8 @@ func findPredecessor(current *state, request *joinRequest) (known *nodeRecord, e
 // predecessor, so a delayed request cannot displace a later incarnation.
 func planJoin(current *state, request *joinRequest) (*delta, error) {
 	changes := current.newDelta()
+	location := request.Location
+	location.Rack = clustermap.GetRackLabel(current.Nodes, location.Rack)
 	var record nodeRecord
 	switch known, expected, err := findPredecessor(current, request); {
 	case err != nil:
@@ -90,9 +92,9 @@ func planJoin(current *state, request *joinRequest) (*delta, error) {
 		return nil, newInvalidError("the cluster has reached the limit of %d nodes; remove one first", maxNodeCount)
 	default:
 		record.ID = clustermap.NodeID(len(current.Nodes) + 1)
-		record.RingPosition = buildRing(current.nodeRecords).choosePosition(request.Rack)
+		record.RingPosition = buildRing(current.nodeRecords).choosePosition(location.Rack)
 	}
-	request.copyTo(&record.Node)
+	location.copyTo(&record.Node)
 	record.State, record.Incarnation, record.StorageEpoch = clustermap.NodeUp, request.Incarnation, 0
 	changes.setNode(record)
 	return changes, nil

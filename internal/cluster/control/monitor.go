@@ -167,6 +167,7 @@ func (l *leader) planNodeStates(current *state, elapsed, stall, holdElapsed time
 	for index, node := range current.Nodes {
 		isNodeLost = isNodeLost || node.State != clustermap.NodeLost && planned[index].State == clustermap.NodeLost
 	}
+	clustermap.UnifyRacks(planned)
 	for index, record := range current.nodeRecords {
 		node, observed := planned[index], l.getSession(current, record.ID)
 		node.HoldTime = planHoldTime(node, holdElapsed, isNodeLost)

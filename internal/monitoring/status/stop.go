@@ -83,7 +83,7 @@ func selectNodes(current *clustermap.Map, ids []clustermap.NodeID, racks []strin
 	for _, rack := range racks {
 		count := len(selected)
 		for _, node := range current.Nodes {
-			if node.Rack == rack && node.State != clustermap.NodeRemoved {
+			if clustermap.IsSameRack(node.Rack, rack) && node.State != clustermap.NodeRemoved {
 				selected = append(selected, node.ID)
 			}
 		}
