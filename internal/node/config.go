@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,15 @@ import (
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/storage/kv"
 )
+
+const (
+	// exampleSecret is the placeholder in docs/node.example.toml.
+	exampleSecret = "replace-this-with-a-random-secret"
+	// maxShutdownDelay and the rest of a stop fit TimeoutStopSec of deploy/stripeseal.service.
+	maxShutdownDelay = time.Minute
+)
+
+var domainPattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*$`)
 
 // FileConfig is a node's TOML configuration file. docs/node.example.toml documents every key.
 type FileConfig struct {
@@ -122,7 +132,8 @@ func checkSize(key string, size, minSize bytesize.Size) error {
 }
 
 // checkOptionalSize catches a size whose unit was left out.
-func checkOptionalSize(key string, size, minSize bytesize.Size) error {
+func checkOptionalSize(key string, size bytesize.Size) error {
+	const minSize = 1 << 20
 	return checkSize(key, cmp.Or(size, minSize), minSize)
 }
 
@@ -137,6 +148,14 @@ func (c FileConfig) Validate() error {
 	}
 	require(len(c.NodeSecret) >= minSecretLength, "node_secret must have at least %d characters", minSecretLength)
 	require(c.AcceptedNodeSecret == "" || len(c.AcceptedNodeSecret) >= minSecretLength, "accepted_node_secret must have at least %d characters", minSecretLength)
+	require(c.NodeSecret != exampleSecret && c.AcceptedNodeSecret != exampleSecret,
+		"node_secret and accepted_node_secret must not be the example's %q; generate one with `openssl rand -hex 16`",
+		exampleSecret)
+	for _, domain := range c.S3Domains {
+		require(domainPattern.MatchString(domain) && net.ParseIP(domain) == nil,
+			`s3_domains has %q, expected a DNS name without a scheme, port or wildcard, such as "tiles.example.com"`,
+			domain)
+	}
 	require(len(c.Seeds) > 0, "seeds must list at least one node")
 	for _, seed := range c.Seeds {
 		failures = append(failures, CheckAddress("seed", seed))
@@ -155,6 +174,10 @@ func (c FileConfig) Validate() error {
 	require(filepath.IsAbs(c.Directory), "directory %q must be an absolute path", c.Directory)
 	// The decoder reads a number without a unit as nanoseconds.
 	require(c.ShutdownDelay == 0 || c.ShutdownDelay >= time.Millisecond, `shutdown_delay of %v must be 0 or a duration with a unit, such as "5s"`, c.ShutdownDelay)
+	require(c.ShutdownDelay <= maxShutdownDelay,
+		"shutdown_delay of %v is above the maximum of %v, beyond which systemd can kill the node during its stop",
+		c.ShutdownDelay, maxShutdownDelay)
+	failures = append(failures, checkOptionalSize("heap_headroom", c.HeapHeadroom))
 	require(c.CPUCount >= 0, "cpu_count %d must not be negative", c.CPUCount)
 	require(c.SplitTileCount == 0 || c.SplitTileCount >= minSplitTileCount, "split_tile_count %d must be at least %d", c.SplitTileCount, minSplitTileCount)
 	require(len(c.CapacityDisks) > 0, "at least one [[capacity_disk]] is required")
@@ -164,14 +187,14 @@ func (c FileConfig) Validate() error {
 		require(filepath.IsAbs(disk.Path), "capacity_disk.path %q must be an absolute path", disk.Path)
 		require(!slices.ContainsFunc(c.CapacityDisks[:index], func(other DiskFileConfig) bool { return filepath.Clean(other.Path) == filepath.Clean(disk.Path) }),
 			"capacity_disk.path %q is listed twice", disk.Path)
-		failures = append(failures, checkOptionalSize("capacity_disk.size", disk.Size, 1<<20), checkOptionalSize("capacity_disk.endurance", disk.Endurance, 1<<20))
+		failures = append(failures, checkOptionalSize("capacity_disk.size", disk.Size), checkOptionalSize("capacity_disk.endurance", disk.Endurance))
 		relative, err := filepath.Rel(filepath.Join(c.Directory, stateDirectoryName), disk.Path)
 		require(err != nil || !filepath.IsLocal(relative), "capacity_disk.path %q must be outside the %s subdirectory of directory", disk.Path, stateDirectoryName)
 	}
 	require(c.MemTableSize <= kv.MaxMemTableSize, "memtable_size of %v is above the maximum of %v", c.MemTableSize, bytesize.Size(kv.MaxMemTableSize))
 	require(c.TLS == TLSFiles{} || c.TLS.CertificateFile != "" && c.TLS.KeyFile != "" && c.TLS.CAFile != "", "[tls] requires certificate_file, key_file and ca_file")
 	require((c.TLS.S3CertificateFile == "") == (c.TLS.S3KeyFile == ""), "tls.s3_certificate_file and tls.s3_key_file require each other")
-	return errors.Join(append(failures, checkOptionalSize("ssd_endurance", c.SSDEndurance, 1<<20),
+	return errors.Join(append(failures, checkOptionalSize("ssd_endurance", c.SSDEndurance),
 		checkSize("journal_size", c.JournalSize, 64<<20), checkSize("cache_size", c.CacheSize, 1<<20), checkSize("memtable_size", c.MemTableSize, 1<<20))...)
 }
 

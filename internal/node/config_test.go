@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,10 +11,21 @@ import (
 	"testing"
 )
 
-const exampleConfigPath = "../../docs/node.example.toml"
+const testSecret = "0123456789abcdef"
+
+// copyExampleConfig returns the path of the example with testSecret in place of its placeholder.
+func copyExampleConfig(t *testing.T) string {
+	content, err := os.ReadFile("../../docs/node.example.toml")
+	path := filepath.Join(t.TempDir(), "example.toml")
+	content = bytes.ReplaceAll(content, []byte(exampleSecret), []byte(testSecret))
+	if err := errors.Join(err, os.WriteFile(path, content, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
 
 func TestExampleConfigIsValidAndDocumentsEveryKey(t *testing.T) {
-	example, err := LoadConfig(exampleConfigPath)
+	example, err := LoadConfig(copyExampleConfig(t))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,7 +39,7 @@ func TestExampleConfigIsValidAndDocumentsEveryKey(t *testing.T) {
 	if saved, err := LoadConfig(path); err != nil || !reflect.DeepEqual(saved, example) {
 		t.Errorf("the saved configuration loads as %+v with error %v", saved, err)
 	}
-	content, _ := os.ReadFile(exampleConfigPath)
+	content, _ := os.ReadFile(copyExampleConfig(t))
 	for _, table := range []any{FileConfig{}, DiskFileConfig{}, TLSFiles{}} {
 		for field := range reflect.TypeOf(table).Fields() {
 			key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
@@ -39,14 +51,22 @@ func TestExampleConfigIsValidAndDocumentsEveryKey(t *testing.T) {
 }
 
 func TestInvalidConfigNamesTheKey(t *testing.T) {
-	content, err := os.ReadFile(exampleConfigPath)
+	content, err := os.ReadFile(copyExampleConfig(t))
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, test := range []struct{ original, replacement, expected string }{
 		{"rack =", "rak =", "unknown key rak"},
 		{"may_format", "may_fromat", "unknown key capacity_disk.may_fromat"},
-		{"replace-this-with-a-random-secret", "short", "node_secret"},
+		{testSecret, "short", "node_secret"},
+		{testSecret, exampleSecret, "must not be the example's"},
+		{`# s3_domains = ["`, `s3_domains = ["*.`, "s3_domains"},
+		{`# s3_domains = ["`, `s3_domains = [".`, "s3_domains"},
+		{`# s3_domains = ["`, `s3_domains = ["https://`, "s3_domains"},
+		{`# s3_domains = ["`, `s3_domains = ["example.com:7401", "`, "s3_domains"},
+		{`# s3_domains = ["`, `s3_domains = ["", "`, "s3_domains"},
+		{`# heap_headroom = "256MiB"`, "heap_headroom = 256", "heap_headroom of 256 B"},
+		{`# shutdown_delay = "5s"`, `shutdown_delay = "5m"`, "shutdown_delay of 5m0s"},
 		{`address = "10.0.0.1:7400"`, `address = "0.0.0.0:7400"`, "other nodes can reach"},
 		{"10.0.0.2:7400", "10.0.0.2", `seed "10.0.0.2"`},
 		{`# pprof_address = "127.0.0.1`, `pprof_address = "10.0.0.1`, "loopback"},
@@ -73,19 +93,19 @@ func TestInvalidConfigNamesTheKey(t *testing.T) {
 }
 
 func TestConfigFromWindowsHasTheSameValues(t *testing.T) {
-	content, _ := os.ReadFile(exampleConfigPath)
+	content, _ := os.ReadFile(copyExampleConfig(t))
 	path := filepath.Join(t.TempDir(), "node.toml")
 	if err := os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(content), "\n", "\r\n")), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	expected, _ := LoadConfig(exampleConfigPath)
+	expected, _ := LoadConfig(copyExampleConfig(t))
 	if loaded, err := LoadConfig(path); err != nil || !reflect.DeepEqual(loaded, expected) {
 		t.Errorf("a byte order mark and CRLF gave %+v with error %v", loaded, err)
 	}
 }
 
 func TestPlaintextOffLoopbackNeedsTheTestSetting(t *testing.T) {
-	local, err := LoadConfig(exampleConfigPath)
+	local, err := LoadConfig(copyExampleConfig(t))
 	local.TLS, local.Address, local.S3Address, local.Seeds = TLSFiles{}, "127.0.0.2:7400", "[::1]:7401", []string{"localhost:7400"}
 	if err != nil || local.Validate() != nil {
 		t.Fatalf("errors on loopback: %v, %v", err, local.Validate())
