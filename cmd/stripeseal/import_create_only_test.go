@@ -24,13 +24,15 @@ func TestCreateOnlyImportContinuesAfterAConflict(t *testing.T) {
 	t.Setenv(accessKeyVariable, scanner.AccessKey)
 	t.Setenv(secretKeyVariable, scanner.SecretKey)
 	for prefix, source := range map[string][]string{
-		"files/": {directory}, "objects/": {"--source-endpoint", cluster.Nodes[0].S3Endpoint, "--overwrite-newer", "s3://source"},
+		"files/":   {directory},
+		"objects/": {"--source-endpoint", cluster.Nodes[0].S3Endpoint, "--overwrite-newer", "s3://source"},
 	} {
 		for _, name := range []string{"small", "large"} {
 			_, err := admin.Put(t.Context(), "scans", client.Tile{Key: prefix + name, Data: []byte("first scan")})
 			requireNoError(t, err)
 		}
-		arguments := slices.Concat([]string{"import", "--address", scanner.Addresses[0]}, source, []string{"scans/" + prefix})
+		arguments := slices.Concat([]string{"import", "--address", scanner.Addresses[0]},
+			source, []string{"scans/" + prefix})
 		output := runDataCommand(t, 1, arguments...)
 		if strings.Count(output, "may only create keys") != 2 {
 			t.Errorf("expected both conflicts of %s in the output:\n%s", prefix, output)

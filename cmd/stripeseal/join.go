@@ -98,7 +98,8 @@ func (c *joinCommand) createConfig(token authority.JoinToken) error {
 	if err := errors.Join(config.Validate(), durable.MkdirAll(configDirectory, 0o700)); err != nil {
 		return err
 	}
-	if err := errors.Join(token.Save(config.TLS.CertificateFile, config.TLS.KeyFile), durable.WriteFile(config.TLS.CAFile, []byte(token.CACertificate), 0o644)); err != nil {
+	if err := errors.Join(token.Save(config.TLS.CertificateFile, config.TLS.KeyFile),
+		durable.WriteFile(config.TLS.CAFile, []byte(token.CACertificate), 0o644)); err != nil {
 		return err
 	}
 	if err := config.Save(c.Config); err != nil {

@@ -81,7 +81,8 @@ func (c *purgeCommand) checkAuditLog(ctx context.Context, connection *client.Cli
 		case record.Action == audit.ActionDelete && record.Protocol != audit.ProtocolRPC:
 			result = errors.New("its only record is an S3 delete, which also succeeds for an absent key")
 		case record.Action == audit.ActionDelete && directory == audit.GetSlide(c.Prefix+".dzi"):
-			result = fmt.Errorf("its only record may be a delete of %q, which also succeeds for an absent key", c.Prefix+".dzi")
+			result = fmt.Errorf("its only record may be a delete of %q, which also succeeds for an absent key",
+				c.Prefix+".dzi")
 		default:
 			return errFound
 		}

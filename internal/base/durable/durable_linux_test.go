@@ -40,7 +40,8 @@ func TestReplacedFileKeepsItsOwner(t *testing.T) {
 	if err := errors.Join(err, unix.Stat(path, &info)); err != nil {
 		t.Fatal(err)
 	}
-	if content, _ := os.ReadFile(path); string(content) != "next" || int(info.Uid) != ownerID || info.Mode&0o777 != 0o640 {
+	content, _ := os.ReadFile(path)
+	if string(content) != "next" || int(info.Uid) != ownerID || info.Mode&0o777 != 0o640 {
 		t.Errorf("the file has %q, the owner %d and the mode %o", content, info.Uid, info.Mode)
 	}
 }

@@ -12,8 +12,10 @@ func TestExpiryTimeIsWhenTheCutoffPassesTheTile(t *testing.T) {
 		for _, modifiedAt := range []time.Time{midnight, midnight.Add(time.Minute), midnight.Add(-time.Millisecond)} {
 			_, expiresAt := FindExpiringRule([]LifecycleRule{rule}, "key", modifiedAt)
 			for _, offset := range []time.Duration{-time.Millisecond, time.Millisecond} {
-				if cutoff, isDue := rule.GetCutoff(expiresAt.Add(offset)); (isDue && modifiedAt.Before(cutoff)) != (offset > 0) {
-					t.Errorf("%+v expires %v at %v, but the cutoff %v later is %v", rule, modifiedAt, expiresAt, offset, cutoff)
+				cutoff, isDue := rule.GetCutoff(expiresAt.Add(offset))
+				if (isDue && modifiedAt.Before(cutoff)) != (offset > 0) {
+					t.Errorf("%+v expires %v at %v, but the cutoff %v later is %v",
+						rule, modifiedAt, expiresAt, offset, cutoff)
 				}
 			}
 		}

@@ -19,7 +19,8 @@ func TestTarUploadHasTheContentTypesOfImport(t *testing.T) {
 	requireNoError(t, mime.AddExtensionType(".local", "application/local"))
 	gateway := startGateway(t, Config{})
 	for name, expected := range map[string]string{
-		"s.dzi": "application/xml", "a/.zarray": "application/json", "0_0.JPEG": "image/jpeg", "a.local": "binary/octet-stream",
+		"s.dzi": "application/xml", "a/.zarray": "application/json",
+		"0_0.JPEG": "image/jpeg", "a.local": "binary/octet-stream",
 	} {
 		gateway.checkRequest("200", adminKey, "PUT", "/tiles?extract=tar", buildArchive(t, tar.Header{Name: name}))
 		header := gateway.checkRequest("200", adminKey, "HEAD", "/tiles/"+name, "").header

@@ -36,7 +36,8 @@ func checkArchivesOfKilledGateway(t *testing.T, unsentLimit int) {
 		gateway.readResponse(socket, "HEAD")
 		for open := range gateway.server.openConnections.Range {
 			_ = open.(*connection).socket.Control(func(descriptor uintptr) { // An earlier one is closed already.
-				requireNoError(t, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit))
+				requireNoError(t,
+					unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit))
 			})
 		}
 		writeText(t, socket, gateway.formatHead(adminKey, "POST", "/tiles?archive=tar", fmt.Sprint("content-length: ", len(keys)))+keys)

@@ -167,7 +167,8 @@ func (t *tarResponse) startChunk() error {
 // sendChunk writes output, and trailer if the body is chunked.
 func (t *tarResponse) sendChunk(trailer string) error {
 	if t.gzip != nil {
-		t.output = append(t.output[:t.contentStart], t.gzip.encodePart(t.output[t.contentStart:], trailer == lastChunk)...)
+		encoded := t.gzip.encodePart(t.output[t.contentStart:], trailer == lastChunk)
+		t.output = append(t.output[:t.contentStart], encoded...)
 	}
 	chunk, contentSize := t.output, len(t.output)-t.contentStart
 	// An empty chunk would end the body.

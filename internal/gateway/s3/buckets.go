@@ -106,7 +106,8 @@ func (r *request) listBuckets() error {
 	response.Owner, response.Prefix = clusterOwner, r.Query.Get("prefix")
 	previousName := r.Query.Get("continuation-token")
 	for _, bucket := range buckets {
-		if bucket.Name <= previousName || !strings.HasPrefix(bucket.Name, response.Prefix) || !r.scope.MaySeeBucket(bucket.Name) {
+		if bucket.Name <= previousName || !strings.HasPrefix(bucket.Name, response.Prefix) ||
+			!r.scope.MaySeeBucket(bucket.Name) {
 			continue
 		}
 		if len(response.Buckets.Bucket) == limit {

@@ -42,7 +42,8 @@ func TestImportBucket(t *testing.T) {
 		"attributes": testConcurrentChangeOfAttributes, "restore": testRestoreKeepsNewerAttributes, "held-again": testHeldCopyOfARepeatedPut, "empty-part": testEmptyLastPart,
 		"rename": testRenameDuringTheRun, "large-files": testDamagedLargeFiles, "rename-partitions": testRenameAcrossPartitions,
 		"resize-partitions": testOverwriteAndRenameAcrossPartitions,
-		"names":             testImportByName, "denied-siblings": testDeniedSiblings, "name-partitions": testPartitionsOfAName,
+		"names":             testImportByName, "denied-siblings": testDeniedSiblings,
+		"name-partitions":  testPartitionsOfAName,
 		"known-bug-rename": testKnownBugRepeatedRenames,
 		"overlap":          func(r *importTrial) { testOverlapCheckNeedsAnAnswer(r, cluster.GetClientConfig()) },
 	} {

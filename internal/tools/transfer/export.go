@@ -248,7 +248,8 @@ func (e *exporter) checkDuplicateFiles(key string, written exportedFile) error {
 	if e.wasEmpty {
 		return nil
 	}
-	if paths := findDuplicateFiles(e.root.Name(), strings.TrimPrefix(key, e.source.getParentPrefix()), written.directory+written.name); len(paths) > 0 {
+	relativeKey := strings.TrimPrefix(key, e.source.getParentPrefix())
+	if paths := findDuplicateFiles(e.root.Name(), relativeKey, written.directory+written.name); len(paths) > 0 {
 		return fmt.Errorf("an earlier export has left another file for this key, so an import would refuse both; remove %s", strings.Join(paths, " and "))
 	}
 	return nil

@@ -84,7 +84,8 @@ func testDeniedSiblings(r *importTrial) {
 }
 
 func TestExportByNameOmitsNoSibling(t *testing.T) {
-	store := newMemoryStore(map[string]string{"a/S1.dzi": "1", "a/S1/notes": "2", "a/S1_files/0/0_0": "3", "a/S10/x": "4"})
+	store := newMemoryStore(map[string]string{"a/S1.dzi": "1", "a/S1/notes": "2",
+		"a/S1_files/0/0_0": "3", "a/S10/x": "4"})
 	store.tiles["a/S1.dzi"] = client.Tile{Attributes: client.Attributes{ContentType: "application/xml"}}
 	source, directory := Location{"bucket", "a/S1"}, t.TempDir()
 	if _, err := ResolveExportSource(t.Context(), store, source); err == nil || !strings.Contains(err.Error(), "a/S1.dzi") {
