@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"stripeseal/client"
@@ -29,9 +30,16 @@ func (e unknownSelectionError) Error() string {
 // ExitCode implements kong.ExitCoder.
 func (unknownSelectionError) ExitCode() int { return purgeNoMatchExitCode }
 
+// getSlideName returns the prefix without the extension of a Deep Zoom descriptor, which has no record of its own.
+func (c *purgeCommand) getSlideName() string { return strings.TrimSuffix(c.Prefix, ".dzi") }
+
 // checkSelectionKnown returns nil if the cluster confirms that a selected directory has had tiles.
 func (c *purgeCommand) checkSelectionKnown(ctx context.Context, connection *client.Client) error {
-	_, prefixes := c.getSelection().Expand()
+	selection := c.getSelection()
+	if !c.IsPartial {
+		selection.Prefix = c.getSlideName()
+	}
+	_, prefixes := selection.Expand()
 	for _, prefix := range prefixes {
 		isKnown, err := connection.IsDirectoryKnown(ctx, c.Bucket, prefix)
 		if err != nil {
@@ -42,7 +50,7 @@ func (c *purgeCommand) checkSelectionKnown(ctx context.Context, connection *clie
 		}
 	}
 	result := errNoMatch
-	_, directories := tile.Scope(c.Prefix).Expand()
+	_, directories := tile.Scope(selection.Prefix).Expand()
 	for _, directory := range directories {
 		// The log names only whole slides.
 		if tile.GetLocalityPrefix(directory) != directory {
@@ -80,9 +88,9 @@ func (c *purgeCommand) checkAuditLog(ctx context.Context, connection *client.Cli
 		case record.Action == audit.ActionGap || record.IsSummary:
 		case record.Action == audit.ActionDelete && record.Protocol != audit.ProtocolRPC:
 			result = errors.New("its only record is an S3 delete, which also succeeds for an absent key")
-		case record.Action == audit.ActionDelete && directory == audit.GetSlide(c.Prefix+".dzi"):
+		case record.Action == audit.ActionDelete && directory == audit.GetSlide(c.getSlideName()+".dzi"):
 			result = fmt.Errorf("its only record may be a delete of %q, which also succeeds for an absent key",
-				c.Prefix+".dzi")
+				c.getSlideName()+".dzi")
 		default:
 			return errFound
 		}

@@ -77,4 +77,6 @@ func TestMistypedPurgeOfANameFails(t *testing.T) {
 		cluster.runPurge(0, prefix, "--missing-ok")
 	}
 	cluster.runPurge(purgeNoMatchExitCode, "stduy", "--partial")
+	cluster.runPurge(purgeNoMatchExitCode, "stduy.dzi")
+	cluster.runPurge(0, "study.dzi")
 }
