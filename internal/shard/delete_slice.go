@@ -44,6 +44,7 @@ func (s *deleteSlice) isFull() bool {
 
 // collectDeletes adds the tiles of scan to slice, until isDone.
 func (w *tileWriter) collectDeletes(sender caller, scan keyScan, slice *deleteSlice, isDone func() bool) (protocol.Cursor, error) {
+	skipper := expirySkipper{index: w.term.Index, shardKeys: sender.keys, base: scan.base}
 	return scanKeys(w.term.Index, sender, scan, func(index *tileindex.Reader, key string) (string, bool) {
 		if isDone() {
 			return "", true
@@ -57,7 +58,7 @@ func (w *tileWriter) collectDeletes(sender caller, scan keyScan, slice *deleteSl
 		if slice.modifiedBefore != 0 {
 			if modifiedAt := index.GetEntry().Info.ModifiedAt; modifiedAt >= slice.modifiedBefore {
 				slice.oldestKeptAt = min(slice.oldestKeptAt, modifiedAt)
-				return "", false
+				return skipper.skipYoungTiles(key, slice), false
 			}
 		}
 		if slice.tracksTime {

@@ -128,7 +128,7 @@ func scanPage(source tileindex.Scanner, sender caller, scan keyScan, prefixLengt
 			if end := tile.GetPrefixEnd(commonPrefix); end != "" {
 				return end, false
 			}
-			return strings.Repeat("\xff", tile.MaxStoredKeyLength+1), false
+			return afterAllKeys, false
 		}
 		page.Items = append(page.Items, newItem(key, index.GetEntry()))
 		return "", false

@@ -91,6 +91,9 @@ func (k RoutingKey) MayHavePrefix(bucket, prefix string, isPartial bool) bool {
 	return strings.HasPrefix(known, expected) || isPartial && strings.HasPrefix(expected, known)
 }
 
+// GetHashPrefix returns as much of the hash as k has. k may be a bound of a Range.
+func (k RoutingKey) GetHashPrefix() RoutingKey { return k[:min(len(k), hashLength)] }
+
 // IsCatalog reports whether the key is that of a catalog record.
 func (k RoutingKey) IsCatalog() bool {
 	for index := hashLength; index < len(k); index++ {
@@ -125,6 +128,9 @@ type Range struct {
 
 // Contains reports whether key is in the range.
 func (r Range) Contains(key RoutingKey) bool { return key >= r.Start && (r.End == "" || key < r.End) }
+
+// Overlaps reports whether the ranges, of which neither is empty, have a key in common.
+func (r Range) Overlaps(other Range) bool { return r.Contains(other.Start) || other.Contains(r.Start) }
 
 // MarshalText implements encoding.TextMarshaler, because a routing key is not valid UTF-8.
 func (k RoutingKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, []byte(k)), nil }

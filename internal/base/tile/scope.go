@@ -10,13 +10,24 @@ import (
 // "study-1", selects that key and that directory, and the Deep Zoom slide of that name.
 type Scope string
 
+const deepZoomSuffix = "_files/"
+
 var (
 	scopeKeySuffixes       = []string{"", ".dzi"}
-	scopeDirectorySuffixes = []string{"/", "_files/"}
+	scopeDirectorySuffixes = []string{"/", deepZoomSuffix}
 )
 
 // IsDirectory reports whether the scope selects exactly the keys that start with it.
 func (s Scope) IsDirectory() bool { return s == "" || strings.HasSuffix(string(s), "/") }
+
+// GetSlideScope returns the scope of the slide whose tiles are in directory. That of a Deep Zoom slide also has its
+// descriptor.
+func GetSlideScope(directory string) Scope {
+	if name := Scope(strings.TrimSuffix(directory, deepZoomSuffix)); !name.IsDirectory() {
+		return name
+	}
+	return Scope(directory)
+}
 
 // Contains reports whether the scope selects key.
 func (s Scope) Contains(key string) bool {

@@ -111,6 +111,7 @@ func (s *Status) PrintSummary(output io.Writer) error {
 		printRow(table, true, "Legal holds", "%s; `stripeseal legal-hold list` shows them", humanize.Comma(int64(s.LegalHoldCount)))
 	}
 	printRow(table, s.HasTileTotals, "Tiles", "%s in %v, of which %v staged", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes), bytesize.Size(s.StagedBytes))
+	s.printSlideRecords(table)
 	printRow(table, s.HasTileTotals, "Segments", "%d in %v, of which %d degraded", s.SegmentCount, bytesize.Size(s.StoredBytes), s.DegradedSegmentCount)
 	printRow(table, s.HasTileTotals, "Index checkpoints", "%v, at most %.0f s behind", bytesize.Size(s.CheckpointBytes), s.CheckpointLagSeconds)
 	s.printTraffic(table)

@@ -91,6 +91,9 @@ type Status struct {
 	CompactionBudgetBytes int64     `json:"compaction_budget_bytes"`
 	ReclaimBacklogBytes   int64     `json:"reclaim_backlog_bytes"`
 	OverdueReclaimBytes   int64     `json:"overdue_reclaim_bytes,omitempty"`
+	// SlideRecordCount counts each slide once for each shard that has tiles of it. It is nil unless every shard knows
+	// its slides.
+	SlideRecordCount *int64 `json:"slide_record_count"`
 	// CheckpointBytes is the size of the index checkpoints. CheckpointLagSeconds is the longest time for
 	// which a delete or a seal has been waiting for one.
 	CheckpointBytes      int64   `json:"checkpoint_bytes"`

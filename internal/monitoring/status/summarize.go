@@ -49,6 +49,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	summary.addWarnings()
 	summary.checkVerifiedTime(v)
 	summary.KnownTotals = v.findKnownTotals(records)
+	summary.SlideRecordCount = v.countSlideRecords(summary.KnownTotals)
 	summary.computeAmplification()
 	return summary
 }

@@ -20,6 +20,11 @@ const (
 	ReclaimTimeRecordKind  = 'z'  // segment ID: its DueAt; none: when the shard last had load
 	BucketUsageRecordKind  = '~'  // bucket name: its tile count and bytes; none: the header
 	CheckpointRecordKind   = 0xc0 // 'a': log indexes of the last changes; 'm': bytes spent, checkpoint.Manifest
+
+	// Feature level 3.
+	SlideHeaderRecordKind    = 0xd0 // none: tileindex.SlideStatus, the migration's cursor, recent small localities
+	SlideRecordKind          = 0xd1 // locality: tileindex.Slide
+	SlidePartitionRecordKind = 0xd2 // locality, rest of the first key: tileindex.Partition
 )
 
 // RecordVersion1 is the first version of every kind of record. A record's value starts with its version. To change
@@ -42,6 +47,10 @@ var recordFormats = [256]struct {
 	ReclaimTimeRecordKind:  {"reclaim time record", RecordVersion1},
 	BucketUsageRecordKind:  {"bucket usage record", RecordVersion1},
 	CheckpointRecordKind:   {"checkpoint record", RecordVersion1},
+
+	SlideHeaderRecordKind:    {"slide header", RecordVersion1},
+	SlideRecordKind:          {"slide record", RecordVersion1},
+	SlidePartitionRecordKind: {"slide partition record", RecordVersion1},
 }
 
 // GetRecordVersion returns the version of a value that DecodeRecord has accepted.

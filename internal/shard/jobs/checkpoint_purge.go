@@ -40,7 +40,8 @@ func (c *Checkpointer) mayHaveDeadRecord(manifest *checkpoint.Manifest, target p
 	pendingKeys, isComplete := c.state.GetKeyLog().ListKeys(manifest)
 	snapshot := c.state.NewSnapshot()
 	defer snapshot.Close()
-	isAffected := snapshot.MayHaveDeadRecord(target.prefix, target.matches, func(check state.RecordVisitor) error {
+	selection := state.PurgeTarget{Prefix: target.prefix, Matches: target.matches, MayStartWith: target.mayStartWith}
+	isAffected := snapshot.MayHaveDeadRecord(selection, func(check state.RecordVisitor) error {
 		for _, key := range pendingKeys {
 			if err := check([]byte(key), nil); err != nil {
 				return err

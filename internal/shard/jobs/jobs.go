@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/leadership"
@@ -31,6 +32,8 @@ type Node struct {
 	// repairLock is held during a paced rebuild, and guards repairIdleAt.
 	repairLock   *sched.Semaphore
 	repairIdleAt time.Duration
+	// slideStepLock is held for slideStepInterval before each step on slide records.
+	slideStepLock *sched.Semaphore
 	// These count running tasks. No rebalance starts during a repair.
 	repairCount, rebalanceCount atomic.Int32
 }
@@ -41,6 +44,7 @@ func NewNode(scheduler sched.Scheduler, splits SplitRegistry, splitTileCount, sp
 		splits:         splits,
 		splitTileCount: cmp.Or(splitTileCount, defaultSplitTileCount),
 		splitLoad:      cmp.Or(splitLoad, defaultSplitLoad),
+		slideStepLock:  sched.NewSemaphore(scheduler, 1),
 		repairLock:     sched.NewSemaphore(scheduler, 1),
 	}
 }
@@ -70,6 +74,7 @@ type Set struct {
 	Rebalancer *Rebalancer
 	compactor  *compactor
 	repairer   *repairer
+	slides     *slideMaintainer
 
 	sharedCompactor *sharedCompactor
 	adoptionLock    *sched.Semaphore
@@ -90,6 +95,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	j.sharedCompactor = &sharedCompactor{compactor: j.compactor}
 	j.Checkpointer.reclaimer, j.Checkpointer.compactor, j.Checkpointer.sealer = j.Reclaimer, j.compactor, j.Sealer
 	j.Splitter = &Splitter{environment: e, sealer: j.Sealer, load: loadTracker{limit: node.splitLoad, windowStart: term.Now()}}
+	j.slides = &slideMaintainer{environment: e, unbalanced: map[tile.RoutingKey]struct{}{}}
 	j.Purger = &Purger{environment: e, reclaimer: j.Reclaimer, splitter: j.Splitter, requests: map[protocol.RequestID]*purgeProgress{}}
 	return j
 }
@@ -118,6 +124,7 @@ func (j *Set) Schedule() {
 	j.scheduleCatalogSweep(clusterMap)
 	j.term.Index.RemoveIdleFilters(j.term.Now())
 	j.Splitter.scheduleSplit(clusterMap)
+	j.slides.scheduleMaintenance(clusterMap)
 }
 
 func (j *Set) scheduleCatalogSweep(clusterMap *clustermap.Map) {
@@ -141,6 +148,7 @@ func (j *Set) FinishApply(applied *state.Applied) {
 	j.runner.lock()
 	defer j.runner.unlock()
 	j.Splitter.noteChanges(applied.Records)
+	j.slides.noteChanges(applied.Slides)
 	if clusterMap := j.term.Maps.GetMap(); applied.HasDeadSegment && clusterMap != nil {
 		j.Reclaimer.scheduleFree(clusterMap)
 	}

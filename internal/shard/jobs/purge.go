@@ -135,6 +135,9 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pend
 			return nil, err
 		}
 	}
+	if err := p.purgeSlideRecords(target); err != nil {
+		return nil, fmt.Errorf("purge the slide records: %w", err)
+	}
 	deadParts, err := p.Checkpointer.purgeCheckpoint(target)
 	if err == nil {
 		err = p.waitForFree(deadParts)

@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/checkpoint"
 )
 
@@ -39,11 +40,13 @@ type Report struct {
 	Range        *tile.Range `json:"range,omitempty"`
 	IsHandingOff bool        `json:"is_handing_off,omitempty"`
 
-	// LogicalBytesWritten is the total of all applied puts. It and the four counts after it leave out the audit log.
+	// LogicalBytesWritten is the total of all applied puts. It and the five counts after it leave out the audit log.
 	LogicalBytesWritten int64 `json:"logical_bytes_written"`
 	// LogicalBytesSealed is the part of LogicalBytesWritten that has reached a segment.
 	LogicalBytesSealed int64 `json:"logical_bytes_sealed"`
 	TileCount          int64 `json:"tile_count"`
+	// SlideRecordCount is the slide records that have tiles. It is nil until they are known.
+	SlideRecordCount *int64 `json:"slide_record_count,omitempty"`
 	// LiveBytes includes StagedBytes.
 	LiveBytes   int64 `json:"live_bytes"`
 	StagedBytes int64 `json:"staged_bytes"`
@@ -100,6 +103,9 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 		StagedBytes:           int64(j.state.GetTotals().StagedBytes) - auditLog.StagedBytes,
 		CompactionBudgetBytes: j.state.GetTotals().GetCompactionBudget(),
 		CheckpointLag:         j.Checkpointer.getLag(),
+	}
+	if slides := j.state.GetSlideStatus(); slides.Phase == tileindex.SlidesKnown {
+		report.SlideRecordCount = &slides.SlideCount
 	}
 	report.RebalanceRemainingBytes = j.Rebalancer.getRemainingBytes(clusterMap.Settings.Rebalance)
 	if j.state.GetTotals().PinnedBytes > 0 {

@@ -37,6 +37,7 @@ const (
 	jobRebalance
 	jobSharedCompaction
 	jobAdoption
+	jobSlideRecords
 	jobKindCount
 )
 
@@ -70,6 +71,8 @@ var jobRules = [jobKindCount]struct {
 
 	jobSharedCompaction: {"shared compaction", 1, nil},
 	jobAdoption:         {"adoption", 1, nil},
+	// A child takes over the partitions and tombstones, and a step would write a purged name to the journal again.
+	jobSlideRecords: {"slide records", 1, []jobKind{jobSplit, jobPurge}},
 }
 
 // task is the I/O that a job has planned.

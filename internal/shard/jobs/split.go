@@ -236,6 +236,9 @@ func (s *splitCopy) run() error {
 		return err
 	}
 	s.waitForSeals()
+	if err := s.runner.waitUntil(func() bool { return s.runner.countRunning(jobSlideRecords) == 0 }); err != nil {
+		return err
+	}
 	if err := s.visitChildren((*childCopy).copyRange); err != nil {
 		return err
 	}

@@ -39,6 +39,9 @@ func (s *childCopy) copyRange() error {
 	if _, err := callSplitStep(s.term, s.childID, &state.SplitOperation{Step: state.StepBeginImport, Target: s.target}); err != nil {
 		return err
 	}
+	if err := s.term.Index.ExportTombstones(s.target.Keys, s.sendExport); err != nil {
+		return err
+	}
 	if err := visitKeySlices(s.term, s.target.Keys, s.copyKeys); err != nil {
 		return err
 	}
@@ -74,22 +77,30 @@ func (s *childCopy) copyKeys(keys []tile.RoutingKey) error {
 			return err
 		}
 		keys = keys[len(exported.Records):]
-		imported, err := s.buildImport(exported)
-		if err != nil {
+		if err := s.sendExport(exported); err != nil {
 			return err
 		}
-		body := append([][]byte{imported.Append(nil)}, imported.Contents...)
-		if err := s.waitForImport(); err != nil {
-			return err
-		}
-		s.parent.splitter.pacer.recordCopy(s.parent.keys, len(exported.Records))
-		sending := &sequencer.PendingCall{}
-		s.sending = sending
-		s.term.Scheduler.Go(func() {
-			_, err := s.term.Router.Call(context.Background(), s.childID, rpc.MethodImport, splitCallTimeout, body...)
-			sending.Finish(err)
-		})
 	}
+	return nil
+}
+
+// sendExport starts an import, once the previous one has succeeded.
+func (s *childCopy) sendExport(exported tileindex.Export) error {
+	imported, err := s.buildImport(exported)
+	if err != nil {
+		return err
+	}
+	body := append([][]byte{imported.Append(nil)}, imported.Contents...)
+	if err := s.waitForImport(); err != nil {
+		return err
+	}
+	s.parent.splitter.pacer.recordCopy(s.parent.keys, len(exported.Records))
+	sending := &sequencer.PendingCall{}
+	s.sending = sending
+	s.term.Scheduler.Go(func() {
+		_, err := s.term.Router.Call(context.Background(), s.childID, rpc.MethodImport, splitCallTimeout, body...)
+		sending.Finish(err)
+	})
 	return nil
 }
 

@@ -23,6 +23,8 @@ type Applied struct {
 	Results  [][]WriteResult
 	// Records is the index records that the entries have read or changed, in key order.
 	Records []tileindex.Record
+	// Slides is the slide records that the entries have changed. They are valid until the next Apply.
+	Slides []*tileindex.Slide
 	// ReleasedPayloads is the indexes of the payloads that have no live tile left.
 	ReleasedPayloads []uint64
 	// ShrunkLocalities has the locality of each run of deleted tiles.
@@ -40,6 +42,11 @@ type applyContext struct {
 	batch   kv.Batch
 	now     time.Duration
 	applied Applied
+	update  *tileindex.Update
+
+	// operationPosition and hasLevel3 describe the current operation.
+	operationPosition tileindex.Position
+	hasLevel3         bool
 
 	// payload is that of the current entry, and payloadOffset the start of the current operation's part.
 	payload       *Payload
@@ -59,7 +66,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
 	commands := make([]Command, len(entries))
-	update := cmp.Or(leaderIndex, new(m.GetView().GetIndex())).NewUpdate()
+	update := cmp.Or(leaderIndex, new(m.GetView().GetIndex())).NewUpdate(m.slides)
 	for index, entry := range entries {
 		decoded, err := decodeCommand(entry.Command)
 		if err != nil {
@@ -77,7 +84,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 
 	results := make([][]WriteResult, len(entries))
 	batch = m.checkpoints.beginBatch(batch, entries[0].Index, entries[len(entries)-1].Index)
-	c := applyContext{Machine: m, batch: batch, now: m.scheduler.Now(), applied: Applied{Commands: commands, Results: results, Records: records}}
+	c := applyContext{Machine: m, update: update, batch: batch, now: m.scheduler.Now(), applied: Applied{Commands: commands, Results: results, Records: records}}
 	m.mutex.Lock()
 	position := m.totals.position
 	m.usage.addRecords(records, -1)
@@ -93,7 +100,9 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 	c.storeBucketUsage()
 	m.mutex.Unlock()
 
-	update.Write(batch)
+	if c.applied.Slides, err = update.Write(batch); err != nil {
+		return Applied{}, err
+	}
 	m.logChangedKeys()
 	if err := update.Commit(batch); err != nil {
 		return Applied{}, err
@@ -112,7 +121,11 @@ func (c *applyContext) applyEntry(entry replication.Entry, decoded Command) []Wr
 		c.changedPayloads = append(c.changedPayloads, c.payload)
 	}
 	results := make([]WriteResult, len(decoded.Operations))
+	c.hasLevel3 = decoded.HasLevel3()
 	for index, applied := range decoded.Operations {
+		c.operationPosition = tileindex.Position{
+			Depth: c.rangeState.Load().Depth, Term: decoded.Position.Term, Index: entry.Index, Operation: index,
+		}
 		if write, isWrite := applied.(*WriteOperation); isWrite {
 			c.reclaimTimes.lastWriteAt = write.ModifiedAt
 		}

@@ -133,6 +133,7 @@ func (c *applyContext) noteOperation(applied Operation) {
 			}
 		}
 	case *CatalogOperation, *RemoveSegmentsOperation, *ReplaceChunksOperation, *MoveChunksOperation, *MapVersionOperation, *PrefixDeleteOperation, *CheckpointOperation:
+	case *SlideOperation:
 	default:
 		isUrgent = true
 	}

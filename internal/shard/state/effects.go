@@ -32,6 +32,10 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 		c.addSegment(record, device.CauseSeal)
 	}
 	o.noteReplaced()
+	stamp := tileindex.Stamp{Position: c.operationPosition, Time: o.ModifiedAt}
+	if c.hasLevel3 && c.totals.TileCount == 0 {
+		c.update.NoteEmptyShard(stamp)
+	}
 	result := WriteResult{ModifiedAt: o.ModifiedAt}
 	stagedOffset := 0
 	for index := range o.Mutations {
@@ -54,15 +58,18 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 		case protocol.MutationPut:
 			mutation.Info.ModifiedAt = mutation.GetModifiedAt(o.ModifiedAt)
 			c.putTile(target, tileindex.Entry{Location: stored, Info: mutation.Info})
+			c.update.NoteChange(target, stamp, true)
 		case protocol.MutationSetAttributes:
 			target.Entry.Info.Attributes = tile.ReplaceAttributes(target.Entry.Info.Attributes, mutation.Info.Attributes)
 			target.Entry.Info.ModifiedAt, target.IsChanged = o.ModifiedAt, true
+			c.update.NoteChange(target, stamp, false)
 			if target.Entry.Location.IsStaged() {
 				c.payloads[target.Entry.Location.PayloadIndex].entries = nil
 			}
 		case protocol.MutationDelete:
 			if target.Exists && (o.ModifiedBefore == 0 || target.Entry.Info.ModifiedAt < o.ModifiedBefore) {
 				c.deleteTile(target)
+				c.update.NoteChange(target, stamp, false)
 				result.DeletedCount++
 			}
 		}

@@ -67,11 +67,8 @@ type filledIndex struct {
 	shards    []*filledShard
 }
 
-func openFilledIndex(b *testing.B) *filledIndex {
-	if *fillDirectory == "" {
-		b.Skip("-fill.dir is not set")
-	}
-	directory, err := device.OpenDirectory(*fillDirectory, device.Options{})
+func openBenchmarkStore(b *testing.B, path string) (*device.Directory, *kv.Pebble) {
+	directory, err := device.OpenDirectory(path, device.Options{})
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -84,6 +81,21 @@ func openFilledIndex(b *testing.B) *filledIndex {
 			b.Error(err)
 		}
 	})
+	return directory, store
+}
+
+// waitForCompactions returns once no table has been written for 2 s.
+func waitForCompactions(directory *device.Directory) {
+	for written := int64(-1); written != directory.GetCounters().Written[device.CauseIndex]; time.Sleep(2 * time.Second) {
+		written = directory.GetCounters().Written[device.CauseIndex]
+	}
+}
+
+func openFilledIndex(b *testing.B) *filledIndex {
+	if *fillDirectory == "" {
+		b.Skip("-fill.dir is not set")
+	}
+	directory, store := openBenchmarkStore(b, *fillDirectory)
 	data, err := dataset.New(dataset.Options{Seed: 7, Layout: dataset.LayoutDeepZoom, SlideTileCount: fillSlideTileCount})
 	if err != nil {
 		b.Fatal(err)
@@ -261,10 +273,7 @@ func BenchmarkFill(b *testing.B) {
 	if err := cmp.Or(append(failures, index.store.Flush())...); err != nil {
 		b.Fatal(err)
 	}
-	// Compactions are finished once no table is written for 2 s.
-	for written := int64(-1); written != index.directory.GetCounters().Written[device.CauseIndex]; time.Sleep(2 * time.Second) {
-		written = index.directory.GetCounters().Written[device.CauseIndex]
-	}
+	waitForCompactions(index.directory)
 	count := index.countEntries()
 	b.ReportMetric(float64(count), "entries")
 	b.ReportMetric(float64(sumTableSizes(b))/float64(count), "stored-B/entry")

@@ -37,6 +37,12 @@ func listSampleOperations() []Operation {
 			Attempt: codec.SplitAttempt(fence), Sequence: 1, Segments: []SegmentRecord{record},
 			Export: tileindex.Export{Records: []tileindex.ExportedRecord{{Key: key, Exists: true, Entry: tileindex.Entry{Location: tileindex.Location{Segment: id}, Info: tile.Info{Size: 9000}}}}},
 		},
+		// This export has no slide and no record.
+		&ImportOperation{Export: tileindex.ReadExport(wire.NewReader([]byte{1, 0, 2, 9, 0, 0, 0}), true)},
+		&SlideOperation{Work: tileindex.SlideMaintenance{
+			Time: 1, MigratedCount: 2, Forgotten: []tile.RoutingKey{key.GetLocality()},
+			Steps: []tileindex.PartitionStep{{Action: tileindex.ShrinkPartition, Locality: key.GetLocality(), Start: key, Count: 3}},
+		}},
 		&PrefixDeleteOperation{Key: tile.NewCatalogKey("bucket", "slide/")},
 		&LoseOperation{Tiles: RelocateOperation{Moves: []Move{{Key: key, Source: tileindex.Location{PayloadIndex: 4}}}}},
 	}

@@ -146,6 +146,7 @@ type Machine struct {
 	slideSizes  slideSizes
 	checkpoints checkpointState
 	usage       usageTable
+	slides      *tileindex.SlideTable
 	// urgentKeys is described in urgent_tiles.go.
 	urgentKeys map[tile.RoutingKey]struct{}
 }
@@ -176,6 +177,10 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 	}
 	if err := errors.Join(err, iterator.Close(), m.loadReclaimTimes(), m.loadBucketUsage()); err != nil {
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
+	}
+
+	if m.slides, err = m.GetView().GetIndex().LoadSlideTable(); err != nil {
+		return nil, fmt.Errorf("load the slide records of shard %d: %w", m.id, err)
 	}
 
 	m.totals.AppliedIndex = appliedIndex

@@ -30,6 +30,10 @@ const (
 	checkpointKind   = 71
 	adoptKind        = 72
 	moveChunksKind   = 75
+
+	// Feature level 3.
+	slideKind           = 90
+	versionedImportKind = 91
 )
 
 // ReadOperation reads what Operation.Append wrote.
@@ -49,8 +53,10 @@ func ReadOperation(reader *wire.Reader) Operation {
 		return ReadCatalogOperation(reader)
 	case splitKind:
 		return readSplitOperation(reader)
-	case importKind:
-		return readImportOperation(reader)
+	case importKind, versionedImportKind:
+		return readImportOperation(reader, kind)
+	case slideKind:
+		return readSlideOperation(reader)
 	case prefixDeleteKind:
 		return &PrefixDeleteOperation{Key: tile.RoutingKey(reader.Text())}
 	case checkpointKind:

@@ -88,17 +88,23 @@ func (f *recordFinder) findValue(key []byte) []byte {
 	return nil
 }
 
-// MayHaveDeadRecord reports whether a record that visitRecords visits tells anything about a dead tile that
-// matches. The keys of all such tiles start with prefix. It is also true after any error.
-func (s Snapshot) MayHaveDeadRecord(
-	prefix string, matches func(tile.RoutingKey) bool, visitRecords func(RecordVisitor) error,
-) bool {
+// PurgeTarget selects the tiles that a purge erases, if they are dead.
+type PurgeTarget struct {
+	// Prefix starts the keys of all of them.
+	Prefix string
+	// Matches takes a routing key, and MayStartWith the start of one.
+	Matches, MayStartWith func(tile.RoutingKey) bool
+}
+
+// MayHaveDeadRecord reports whether a record that visitRecords visits tells anything about a dead tile of target.
+// It is also true after any error.
+func (s Snapshot) MayHaveDeadRecord(target PurgeTarget, visitRecords func(RecordVisitor) error) bool {
 	finder, err := s.newFinder()
 	if err != nil {
 		return true
 	}
 	readErr := tileindex.ReadStore(s.store, s.id, tileindex.AllKeys, func(index *tileindex.Reader) {
-		checker := deadRecordChecker{prefix: []byte(prefix), matches: matches, index: index, finder: finder}
+		checker := deadRecordChecker{prefix: []byte(target.Prefix), target: target, index: index, finder: finder}
 		err = visitRecords(func(key, value []byte) error {
 			if checker.isDead(tileindex.StoredRecord{Key: key, Value: value}) {
 				return errHasDeadRecord
@@ -111,15 +117,17 @@ func (s Snapshot) MayHaveDeadRecord(
 
 // deadRecordChecker compares the records of a checkpoint with the current ones.
 type deadRecordChecker struct {
-	prefix  []byte
-	matches func(tile.RoutingKey) bool
-	index   *tileindex.Reader
-	finder  *recordFinder
+	prefix []byte
+	target PurgeTarget
+	index  *tileindex.Reader
+	finder *recordFinder
 }
 
 func (d *deadRecordChecker) isDead(stored tileindex.StoredRecord) bool {
 	if stored.IsEntry() {
-		return stored.DescribesDeadTile(d.index, d.matches)
+		return stored.DescribesDeadTile(d.index, d.target.Matches)
+	} else if stored.IsSlideRecord() {
+		return stored.HasDeadName(d.index, d.target.MayStartWith)
 	}
 	switch stored.Key[0] {
 	case codec.TotalsRecordKind, codec.SegmentUsageRecordKind, codec.RangeStateRecordKind, codec.ReclaimTimeRecordKind:
@@ -141,5 +149,5 @@ func (d *deadRecordChecker) isDead(stored tileindex.StoredRecord) bool {
 }
 
 func (d *deadRecordChecker) isDeadKey(key tile.RoutingKey) bool {
-	return d.matches(key) && !d.index.HasKey(key)
+	return d.target.Matches(key) && !d.index.HasKey(key)
 }

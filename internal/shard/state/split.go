@@ -131,6 +131,7 @@ func (o *SplitOperation) apply(c *applyContext) WriteResult {
 	switch o.Step {
 	case StepBeginImport:
 		if next != current {
+			c.update.BeginImport()
 			c.setRangeState(next)
 		}
 	case StepActivate:
@@ -188,20 +189,23 @@ type ImportOperation struct {
 
 // Append implements Operation.
 func (o *ImportOperation) Append(buffer []byte) []byte {
-	buffer = codec.AppendSlice(wire.AppendUvarint(o.Attempt.Append(append(buffer, importKind)), o.Sequence), o.Segments)
+	kind := byte(importKind)
+	if o.IsVersioned() {
+		kind = versionedImportKind
+	}
+	buffer = codec.AppendSlice(wire.AppendUvarint(o.Attempt.Append(append(buffer, kind)), o.Sequence), o.Segments)
 	return o.Export.Append(buffer)
 }
 
-func readImportOperation(reader *wire.Reader) *ImportOperation {
+func readImportOperation(reader *wire.Reader, kind byte) *ImportOperation {
 	o := &ImportOperation{Attempt: codec.SplitAttempt(protocol.ReadFence(reader)), Sequence: reader.Uvarint(), Segments: codec.ReadSlice(reader, readSegmentRecord)}
-	o.Export = tileindex.ReadExport(reader)
+	o.Export = tileindex.ReadExport(reader, kind == versionedImportKind)
 	return o
 }
 
 // Decode reads what append wrote, followed by the contents.
 func (o *ImportOperation) Decode(reader *wire.Reader) {
-	reader.Byte()
-	*o = *readImportOperation(reader)
+	*o = *readImportOperation(reader, reader.Byte())
 	for _, record := range o.Records {
 		if record.Entry.Location.IsStaged() {
 			o.Contents = append(o.Contents, reader.Raw(record.Entry.Info.Size))
@@ -233,6 +237,7 @@ func (o *ImportOperation) apply(c *applyContext) WriteResult {
 		c.storeSegment(record)
 		c.markChanged(referenced)
 	}
+	c.update.ImportSlides(&o.Export, c.totals.TileCount == 0)
 	stagedOffset := 0
 	for index, record := range o.Records {
 		target := o.targets[index]
@@ -247,10 +252,13 @@ func (o *ImportOperation) apply(c *applyContext) WriteResult {
 		if target.Exists && !record.Key.IsCatalog() {
 			c.updateLiveTotals(&target.Entry, -1)
 		}
-		target.Import(&record)
+		c.update.ImportRecord(target, &record)
 		if target.Exists && !record.Key.IsCatalog() {
 			c.updateLiveTotals(&target.Entry, 1)
 		}
+	}
+	if current.Phase == PhaseHandingOff {
+		c.update.DropSlides(&o.Export, current.Keys)
 	}
 	return WriteResult{}
 }

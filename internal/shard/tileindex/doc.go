@@ -5,4 +5,7 @@
 //   - Scan: Index.Scan and Index.List visit keys in order.
 //   - Commit: an Update changes entries. Only the state machine makes one.
 //   - Export and import: a split sends ExportedRecords, and a checkpoint has StoredRecords.
+//
+// It also owns the slide records, which sum up the entries of each slide. An Update keeps them current through the
+// SlideTable, and Index.ReadSlides reads them.
 package tileindex

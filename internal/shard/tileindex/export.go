@@ -20,11 +20,19 @@ type ExportedRecord struct {
 // Export is a slice of a shard's index.
 type Export struct {
 	Records []ExportedRecord
+	// slides is nil unless the slide records are known.
+	slides *exportedSlides
 }
+
+// exportVersion starts the encoding of an Export that IsVersioned.
+const exportVersion = 1
+
+// IsVersioned reports that the export has the encoding of feature level 3. The earlier one has no version.
+func (e *Export) IsVersioned() bool { return e.slides != nil }
 
 // ExportLimits bounds an Export of more than one record.
 type ExportLimits struct {
-	// Bytes counts keys, attributes and the contents of staged tiles.
+	// Bytes counts keys, attributes and the contents of staged tiles. Slide records may repeat each key.
 	Bytes        int
 	SegmentCount int
 }
@@ -47,16 +55,17 @@ func (x Index) Export(keys []tile.RoutingKey, limits ExportLimits) (exported Exp
 			exported.Records = append(exported.Records, record)
 		}
 	})
+	if err == nil {
+		err = x.addSlides(&exported)
+	}
 	return exported, err
-}
-
-// Import gives r the state of exported.
-func (r *Record) Import(exported *ExportedRecord) {
-	r.Entry, r.Generation, r.Exists, r.IsChanged = exported.Entry, exported.Generation, exported.Exists, true
 }
 
 // Append appends the encoding of the export.
 func (e *Export) Append(buffer []byte) []byte {
+	if e.IsVersioned() {
+		buffer = e.slides.append(append(buffer, exportVersion))
+	}
 	buffer = wire.AppendUvarint(buffer, len(e.Records))
 	var previous tile.RoutingKey
 	for _, record := range e.Records {
@@ -71,9 +80,16 @@ func (e *Export) Append(buffer []byte) []byte {
 }
 
 // ReadExport reads what Export.Append wrote.
-func ReadExport(reader *wire.Reader) Export {
+func ReadExport(reader *wire.Reader, isVersioned bool) Export {
+	var slides *exportedSlides
+	if isVersioned {
+		if reader.Byte() != exportVersion {
+			reader.Fail()
+		}
+		slides = readExportedSlides(reader)
+	}
 	var previous tile.RoutingKey
-	return Export{Records: codec.ReadSlice(reader, func(reader *wire.Reader) ExportedRecord {
+	return Export{slides: slides, Records: codec.ReadSlice(reader, func(reader *wire.Reader) ExportedRecord {
 		previous = tile.RoutingKey(reader.Key(string(previous)))
 		record := ExportedRecord{Key: previous, Exists: reader.Bool()}
 		if record.Exists && record.Key.IsCatalog() {

@@ -1,7 +1,6 @@
 package tileindex
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -27,7 +26,7 @@ type gap struct{ start, knownEnd, limit tile.RoutingKey }
 
 // trim takes records in key order.
 func (g *gap) trim(records []Record) {
-	index, _ := slices.BinarySearchFunc(records, g.start, func(candidate Record, key tile.RoutingKey) int { return cmp.Compare(candidate.Key, key) })
+	index := searchRecords(records, g.start)
 	for ; index < len(records) && records[index].Key < g.limit; index++ {
 		if records[index].Exists {
 			g.limit = records[index].Key

@@ -44,9 +44,13 @@ func ReadStore(store kv.Reader, id clustermap.ShardID, keys tile.Range, read fun
 	if err != nil {
 		return err
 	}
-	index := &Reader{id: id, iterator: iterator, key: codec.GetRecordKey(id, codec.IndexRecordKind)}
+	index := newReader(id, iterator)
 	read(index)
 	return errors.Join(index.err, iterator.Close())
+}
+
+func newReader(id clustermap.ShardID, iterator kv.Iterator) *Reader {
+	return &Reader{id: id, iterator: iterator, key: codec.GetRecordKey(id, codec.IndexRecordKind)}
 }
 
 // findValue returns a value that is valid until the reader's next call.

@@ -1,7 +1,6 @@
 package tileindex
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -99,7 +98,7 @@ func (s *keyFilters) addRecords(records []Record) {
 	filters := s.filters
 	s.mutex.Unlock()
 	for _, filter := range filters {
-		index, _ := slices.BinarySearchFunc(records, filter.locality, func(candidate Record, key tile.RoutingKey) int { return cmp.Compare(candidate.Key, key) })
+		index := searchRecords(records, filter.locality)
 		for ; index < len(records) && strings.HasPrefix(string(records[index].Key), string(filter.locality)); index++ {
 			if records[index].IsChanged && records[index].Exists {
 				filter.addKey(records[index].Key)

@@ -1,6 +1,8 @@
 package tileindex
 
 import (
+	"sort"
+
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
@@ -19,6 +21,14 @@ type Record struct {
 	// Entry is the value of a tile, and generation that of a catalog record.
 	Entry      Entry
 	Generation codec.CatalogGeneration
+
+	// counted is the record as the SlideTable has seen it so far.
+	counted TileTotals
+}
+
+// searchRecords returns the index of the first of the sorted records that is not below key.
+func searchRecords(records []Record, key tile.RoutingKey) int {
+	return sort.Search(len(records), func(index int) bool { return records[index].Key >= key })
 }
 
 // ReadRecord looks up key.

@@ -11,11 +11,14 @@ import (
 )
 
 // Update reads and writes the index records of a group of log entries, each once and in key order. Its user
-// requests the records, calls Load, changes them, and then calls Write and Commit.
+// requests the records, calls Load, changes them, and then calls Write and Commit. Each change but a relocation
+// needs a NoteChange.
 type Update struct {
 	index    Index
 	requests []recordRequest
 	records  []Record
+	slides   *SlideTable
+	events   []slideEvent
 }
 
 type recordRequest struct {
@@ -28,7 +31,7 @@ type recordRequest struct {
 }
 
 // NewUpdate starts an update. Those of one shard must not overlap.
-func (x Index) NewUpdate() *Update { return &Update{index: x} }
+func (x Index) NewUpdate(slides *SlideTable) *Update { return &Update{index: x, slides: slides} }
 
 // Request has Load point target at the record of key. isAbsent means that the key is known not to exist
 // before the requesting operation.
@@ -60,8 +63,10 @@ func (u *Update) Load(keys tile.Range, findStaged StagedSource) ([]Record, error
 				count++
 			}
 			u.records = append(u.records, u.loadRecord(index, keys, findStaged, rest[:count]))
+			loaded := &u.records[len(u.records)-1]
+			loaded.counted = loaded.getTotals()
 			for _, request := range rest[:count] {
-				*request.target = &u.records[len(u.records)-1]
+				*request.target = loaded
 			}
 			rest = rest[count:]
 		}
@@ -91,8 +96,18 @@ func (u *Update) loadRecord(index *Reader, keys tile.Range, findStaged StagedSou
 	return ReadRecord(index, key)
 }
 
-// Write adds the changed records to batch.
-func (u *Update) Write(batch kv.Batch) {
+// Write adds the changes to batch. It returns the changed slides, which are valid until the next update.
+func (u *Update) Write(batch kv.Batch) ([]*Slide, error) {
+	u.writeRecords(batch)
+	u.slides.begin(u.records)
+	for index := range u.events {
+		u.slides.applyEvent(&u.events[index])
+	}
+	err := u.slides.write(batch)
+	return u.slides.changed, err
+}
+
+func (u *Update) writeRecords(batch kv.Batch) {
 	var value []byte
 	key := codec.GetRecordKey(u.index.id, codec.IndexRecordKind)
 	for index := range u.records {

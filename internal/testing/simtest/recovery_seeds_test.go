@@ -299,6 +299,7 @@ func (r *randomRecovery) run(endsWithCompaction bool) {
 	r.WaitForStatus("the end of all splits", time.Minute, func(*status.Status) bool { return len(r.findNewestMap().PendingShards) == 0 })
 	r.requireVersions()
 	r.writeSlide(r.slideCount)
+	waitForSlideRecords(r.Cluster, r.findNewestMap)
 	r.verifyAfterUndo(0)
 }
 

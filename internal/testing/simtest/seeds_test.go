@@ -106,6 +106,7 @@ func runSeed(t *testing.T, seed uint64) *trial {
 		}
 		load := r.startWorkload()
 		load.startS3Callers()
+		scanner := load.startScanner()
 		load.startRefusalCheck()
 		load.startRedundancyCheck()
 		if options.Settings.Level < clustermap.LatestLevel {
@@ -117,10 +118,12 @@ func runSeed(t *testing.T, seed uint64) *trial {
 		}
 		load.stop()
 		r.Sleep(max(maxMessageDelay, r.lastDeliveryAt-r.World.Now()))
+		scanner.verifyCompletions()
 		if seed%4 == 1 {
 			r.verifyCheckpoints()
 		}
 		r.verifyCluster()
+		r.verifySlideRecords()
 	})
 }
 
