@@ -20,7 +20,7 @@ func newReportingSet(t *testing.T, nodes []clustermap.Node) (*Set, *planningEnvi
 	if _, err := machine.Load(0); err != nil {
 		t.Fatal(err)
 	}
-	services := &leadership.Node{Scheduler: fake, Maps: fake, Stripes: fake, Clock: clock.Start(clock.Config{Scheduler: fake})}
+	services := &leadership.Node{Scheduler: fake, Maps: fake, Stripes: fake, Clock: clock.Start(clock.Config{Scheduler: fake, Maps: fake, Server: &clock.Server{}})}
 	term := &leadership.Term{Node: services, ID: 1, Number: 2, Replica: fake, State: machine.GetView()}
 	return NewSet(NewNode(fake, nil, 0, 0), term, catalog.NewRegistry(term, nil)), fake
 }

@@ -27,7 +27,10 @@ type planningEnvironment struct {
 	stripe.Store
 	replication.Replica
 	clusterMap clustermap.Map
+	groups     *stripe.Groups
 }
+
+func (e *planningEnvironment) GetGroups() *stripe.Groups { return e.groups }
 
 func (*planningEnvironment) Go(func())                     {}
 func (*planningEnvironment) GetStatus() replication.Status { return replication.Status{} }
@@ -73,7 +76,8 @@ func BenchmarkLeaderScans(b *testing.B) {
 	for id := range clustermap.NodeID(firstNode + nodeCount) {
 		fake.clusterMap.Nodes = append(fake.clusterMap.Nodes, clustermap.Node{ID: id + 1, State: clustermap.NodeUp, StorageEpoch: 1})
 	}
-	services := &leadership.Node{Scheduler: fake, Maps: fake, Stripes: fake, Clock: clock.Start(clock.Config{Scheduler: fake})}
+	fake.clusterMap.Shards, fake.groups = []clustermap.Shard{{ID: 1}}, stripe.NewGroups(fake.clusterMap.Nodes)
+	services := &leadership.Node{Scheduler: fake, Maps: fake, Stripes: fake, Clock: clock.Start(clock.Config{Scheduler: fake, Maps: fake, Server: &clock.Server{}})}
 	term := &leadership.Term{Node: services, ID: 1, Number: 2, Replica: fake, State: machine.GetView(), Index: machine.GetView().GetIndex().WithCaches(tileindex.NewEntryTable(1))}
 	node := NewNode(fake, nil, 0, 0)
 	surveyed := NewSet(node, term, catalog.NewRegistry(term, nil))
