@@ -3,6 +3,7 @@ package compatibility
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -15,18 +16,17 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/testing/clustertest"
 	"stripeseal/internal/tools/localcluster"
 )
 
-var newArchive = flag.String("write-archive", "", "write a cluster in the current format to this new file, whose name ends with "+level2Suffix)
+var newArchive = flag.String("write-archive", "", "write a cluster in the current format to this new file, whose name ends with "+uploadSuffix)
 
 const (
 	bucket    = "slides"
 	tileCount = 900
-	// basePort is part of the stored cluster map. It is below the ports that other tests choose.
-	basePort = 9100
 )
 
 // getTile returns version 0 or 1 of a tile. Archives depend on it, so it must not change.
@@ -76,10 +76,11 @@ func TestWriteArchive(t *testing.T) {
 	if *newArchive == "" {
 		t.Skip("needs -write-archive")
 	}
-	cluster := clustertest.Start(t, localcluster.Options{SplitTileCount: splitTileCount, BasePort: basePort, ShardCount: 2, ChunkSize: 128 << 10, CapacitySize: 32 << 20})
+	cluster := clustertest.Start(t, localcluster.Options{SplitTileCount: splitTileCount, ShardCount: 2, ChunkSize: 128 << 10, CapacitySize: 32 << 20})
 	connected, ctx := dial(t, cluster), t.Context()
 	writeSplitSlide(t, cluster, connected)
 	writeLevel2Data(t, cluster, connected)
+	writeOpenUpload(t, connected)
 	require(t, connected.CreateBucket(ctx, bucket))
 	tiles := make([]client.Tile, tileCount)
 	for index := range tiles {
@@ -160,9 +161,17 @@ func listArchives(t *testing.T, suffix string) []string {
 	return archives
 }
 
+// extractArchive also moves the cluster to free ports.
 func extractArchive(t *testing.T, archive string) (directory string) {
 	directory = t.TempDir()
 	runTar(t, "-xzf", archive, "--no-same-owner", "-C", directory)
+	cluster, err := localcluster.Load(directory)
+	require(t, err)
+	const portCount = 32
+	cluster.Options.BasePort, err = localcluster.FindFreePorts(portCount)
+	require(t, err)
+	content, err := json.Marshal(cluster)
+	require(t, errors.Join(err, os.WriteFile(filepath.Join(directory, "cluster.json"), content, 0o600)))
 	return directory
 }
 
@@ -175,26 +184,65 @@ func startArchive(t *testing.T, archive string) *localcluster.Cluster {
 
 func finalizeUpgrade(t *testing.T, cluster *localcluster.Cluster) {
 	runCommand(t, cluster, "upgrade", "finalize")
+	requireLevel(t, cluster, clustermap.LatestLevel)
+}
+
+func requireLevel(t *testing.T, cluster *localcluster.Cluster, expected clustermap.Level) {
+	t.Helper()
+	if level := clustertest.WaitForHealth(t, cluster, status.HealthOK, time.Minute).FeatureLevel; level != expected {
+		t.Fatalf("the feature level is %d, expected %d", level, expected)
+	}
+}
+
+// verifyArchive reads and lists all data of an archive.
+func verifyArchive(t *testing.T, cluster *localcluster.Cluster, archive string) {
+	t.Helper()
+	connected := dial(t, cluster)
+	verifyTiles(t, connected)
+	if strings.HasSuffix(archive, splitSuffix) {
+		verifySplitSlide(t, connected, 0, splitSlideTileCount)
+	}
+	if strings.HasSuffix(archive, level2Suffix) {
+		verifyObjects(t, connected, streamedKey, multipartKey)
+	}
+}
+
+func requireNoLoggedError(t *testing.T, cluster *localcluster.Cluster) {
+	t.Helper()
+	for index, node := range cluster.Nodes {
+		log, err := os.ReadFile(node.LogFile)
+		if require(t, err); strings.Contains(string(log), "level=ERROR") {
+			t.Fatalf("node %d logged an error:\n%s", index, log)
+		}
+	}
 }
 
 func TestReleasedFormatsOpen(t *testing.T) {
 	for _, archive := range listArchives(t, ".tar.gz") {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
+			t.Parallel()
 			cluster := startArchive(t, archive)
 			if current := clustertest.WaitForHealth(t, cluster, status.HealthOK, time.Minute); current.SegmentCount == 0 || current.StagedBytes == 0 || current.CapacityBytesWritten["repair"] > 0 {
 				t.Fatalf("cluster has %d segments, %d staged bytes and %d bytes of repair", current.SegmentCount, current.StagedBytes, current.CapacityBytesWritten["repair"])
 			}
-			for index, node := range cluster.Nodes {
-				log, err := os.ReadFile(node.LogFile)
-				if require(t, err); strings.Contains(string(log), "level=ERROR") {
-					t.Fatalf("node %d logged an error:\n%s", index, log)
-				}
-			}
-			verifyTiles(t, dial(t, cluster))
+			requireLevel(t, cluster, clustermap.Level2)
+			verifyArchive(t, cluster, archive)
 			verifyUsage(t, cluster)
 			finalizeUpgrade(t, cluster)
+			verifyArchive(t, cluster, archive)
+			// The journals then have entries of both levels.
+			_, err := dial(t, cluster).Put(t.Context(), bucket, getTile(1, 0))
+			require(t, err)
+			for index := range cluster.Nodes {
+				require(t, cluster.KillNode(index))
+			}
+			cluster, err = localcluster.Up(t.Context(), cluster.Options)
+			require(t, err)
+			requireLevel(t, cluster, clustermap.LatestLevel)
+			verifyUsage(t, cluster)
+			requireNoLoggedError(t, cluster)
 			require(t, errors.Join(cluster.KillNode(0), cluster.KillNode(3)))
-			verifyTiles(t, dial(t, cluster))
+			verifyArchive(t, cluster, archive)
 		})
 	}
 }

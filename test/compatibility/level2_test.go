@@ -74,13 +74,19 @@ func verifyObjects(t *testing.T, connected *client.Client, keys ...string) {
 
 func deleteLevel2Data(t *testing.T, connected *client.Client) {
 	require(t, connected.ReleaseLegalHolds(t.Context(), objectBucket, archivedHold))
-	_, err := connected.DeletePrefix(t.Context(), objectBucket, "", time.Time{})
+	page, err := connected.ListUploads(t.Context(), objectBucket, client.ListUploadsOptions{})
+	require(t, err)
+	for _, upload := range page.Uploads {
+		require(t, connected.AbortUpload(t.Context(), objectBucket, upload.Key, upload.ID))
+	}
+	_, err = connected.DeletePrefix(t.Context(), objectBucket, "", time.Time{})
 	require(t, err)
 }
 
 func TestLevel2DataOfAReleaseOpens(t *testing.T) {
 	for _, archive := range listArchives(t, level2Suffix) {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
+			t.Parallel()
 			cluster := startArchive(t, archive)
 			waitForStatus(t, cluster, "checkpoints", func(current *status.Status) bool { return current.CheckpointBytes > 0 })
 			if output := runCommand(t, cluster, "audit", "--since", "2027-01-01T00:00:00Z", "--slide", archivedHold.Prefix); !strings.Contains(output, archivedHold.Reason) {
@@ -95,6 +101,7 @@ func TestLevel2DataOfAReleaseOpens(t *testing.T) {
 func TestCheckpointsOfAReleaseAreRestored(t *testing.T) {
 	for _, archive := range listArchives(t, level2Suffix) {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
+			t.Parallel()
 			directory := extractArchive(t, archive)
 			cluster, err := localcluster.Load(directory)
 			require(t, err)

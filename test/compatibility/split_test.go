@@ -88,6 +88,7 @@ func countBorrowedSegments(t *testing.T, nodeDirectory string) (count int) {
 func TestSharedSegmentsOfAReleaseAreFreed(t *testing.T) {
 	for _, archive := range listArchives(t, splitSuffix) {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
+			t.Parallel()
 			if countBorrowedSegments(t, filepath.Join(extractArchive(t, archive), "node-0")) == 0 {
 				t.Fatal("the archive has no borrowed segment")
 			}

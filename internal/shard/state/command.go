@@ -37,10 +37,7 @@ func ChooseCommandVersion(current *clustermap.Map) byte {
 	if current.HasLevel(clustermap.Level3) {
 		return level3CommandVersion
 	}
-	if current.HasLevel(clustermap.Level2) {
-		return framedCommandVersion
-	}
-	return unframedCommandVersion
+	return framedCommandVersion
 }
 
 // AppendCommandHeader starts a command.

@@ -1,7 +1,6 @@
 package faulttest
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -9,8 +8,6 @@ import (
 	"os"
 	"slices"
 	"time"
-
-	"stripeseal/internal/cluster/clustermap"
 )
 
 // minProxiedTimeout is how long a caller behind a proxy must wait for its promise to hold.
@@ -64,11 +61,11 @@ func (c *proxiedConnection) Close() error {
 }
 
 // supportsProxy reports whether the promise covers a proxiedConnection to the cluster: a network between
-// it and a gateway can delay a request unnoticed for up to a second, and feature level 1 relies on the close.
-func (s *session) supportsProxy(ctx context.Context) bool {
+// it and a gateway can delay a request unnoticed for up to a second.
+func (s *session) supportsProxy() bool {
 	isRemote := func(address string) bool {
 		parsed, err := netip.ParseAddrPort(address)
 		return err != nil || !parsed.Addr().IsLoopback()
 	}
-	return !slices.ContainsFunc(s.target.S3Addresses, isRemote) && s.getStatus(ctx).FeatureLevel >= clustermap.Level2
+	return !slices.ContainsFunc(s.target.S3Addresses, isRemote)
 }

@@ -93,7 +93,7 @@ func TestUpgradeIsFinalizedOnlyIfAllNodesConfirm(t *testing.T) {
 	runUpgradeScenario(t, func(s *scenario, u *upgrader) {
 		s.putKeys([]string{"slide/before"})
 		u.upgradeNodes(allNodes[:4])
-		s.expectFinalizeOutput(false, "node 5 ("+s.cluster.Nodes[4].Address+") runs version 1")
+		s.expectFinalizeOutput(false, "node 5 ("+s.cluster.Nodes[4].Address+") runs version")
 
 		// The control leader knows the last node as upgraded and up, while it is stopped and may be rolled back.
 		u.upgradeNodes(allNodes[4:])
@@ -110,8 +110,8 @@ func TestUpgradeIsFinalizedOnlyIfAllNodesConfirm(t *testing.T) {
 
 		u.rollBackNodes(u.listNodes(u.nextExecutable))
 		u.upgradeNodes(allNodes)
-		s.expectFinalizeOutput(true, "is now 2")
-		s.expectFinalizeOutput(true, "is already 2")
+		s.expectFinalizeOutput(true, "is now 3")
+		s.expectFinalizeOutput(true, "is already 3")
 	})
 }
 
@@ -126,7 +126,7 @@ func TestUpgradeLocksOutThePreviousRelease(t *testing.T) {
 		s.cluster.Options.Executable = u.previousExecutable
 		// The node may listen for a moment, so the result of its start is open.
 		_ = s.cluster.StartNode(0)
-		s.waitForLog(0, "control format version 2 is not supported")
+		s.waitForLog(0, "feature level is not supported: level 3 is required")
 		s.killNodes([]int{0})
 		laterHashes := s.hashStoredFiles(0)
 		for path, hash := range hashes {
@@ -141,7 +141,7 @@ func TestUpgradeLocksOutThePreviousRelease(t *testing.T) {
 		s.changeDisks([]int{1}, ssd, destroyDisks)
 		s.executables[1] = u.previousExecutable
 		s.startNodes([]int{1})
-		s.waitForLog(1, "the cluster is at feature level 2, but the joining program supports only level 1")
+		s.waitForLog(1, "cannot join through a seed\" error=\"feature level is not supported")
 		u.upgradeNodes([]int{1})
 	})
 }
@@ -155,8 +155,8 @@ func TestUpgradeOfAClusterWithMixedBootstrapNodes(t *testing.T) {
 	}
 	runScenario(t, func(options *localcluster.Options) { options.Executable = launcher }, func(s *scenario) {
 		s.putKeys([]string{"slide/before"})
-		if level := s.getStatus(t.Context()).FeatureLevel; level != clustermap.Level1 {
-			t.Fatalf("feature_level is %d, expected 1", level)
+		if level := s.getStatus(t.Context()).FeatureLevel; level != clustermap.Level2 {
+			t.Fatalf("feature_level is %d, expected 2", level)
 		}
 		u := newUpgrader(s.injector, next)
 		u.upgradeNodes([]int{0})

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/testing/faulttest/history"
 )
 
@@ -65,16 +64,13 @@ func (s *session) startWorkload() (stop func()) {
 		return (&slideWriter{caller: c, prefix: fmt.Sprintf("slides/scanner-%d/", index)}).runStep
 	})
 	startCallers(1, backgroundPurgeInterval, func(c *caller, _ int) func() { return c.runPurgeStep })
-	if s.supportsProxy(ctx) {
+	if s.supportsProxy() {
 		startCallers(1, contendedRequestInterval, func(c *caller, _ int) func() {
 			c.isBehindProxy = true
 			return c.runShortTimeoutStep
 		})
 	}
-	// A gateway of feature level 1 has no batch reads.
-	if s.getStatus(ctx).FeatureLevel >= clustermap.Level2 {
-		startCallers(2, archiveRequestInterval, func(c *caller, _ int) func() { return c.runArchiveStep })
-	}
+	startCallers(2, archiveRequestInterval, func(c *caller, _ int) func() { return c.runArchiveStep })
 	return func() {
 		cancel()
 		group.Wait()
