@@ -113,7 +113,7 @@ func (c *Client) commitBucketChange(ctx context.Context, request protocol.Bucket
 	if err := validateBucketName(request.Name); err != nil {
 		return nil, err
 	}
-	request.ID, request.OmitsOtherBuckets = router.NewRequestID(c.scheduler), true
+	request.ID, request.OmitsOtherBuckets = c.newBucketRequestID(ctx, request.Action), true
 	response, err := c.sendFencedChange(ctx, request)
 	switch {
 	case err != nil:
@@ -128,6 +128,15 @@ func (c *Client) commitBucketChange(ctx context.Context, request protocol.Bucket
 	return response.Map, nil
 }
 
+// newBucketRequestID returns the same ID in all attempts of an SDK's call, except for the steps that each must repeat.
+func (c *Client) newBucketRequestID(ctx context.Context, action protocol.BucketAction) protocol.RequestID {
+	id := router.GetWriteOptions(ctx).GetInvocationID()
+	if !id.IsSet() || action == protocol.BucketClose || action == protocol.BucketReopen {
+		return router.NewRequestID(c.scheduler)
+	}
+	return protocol.RequestID(id)
+}
+
 // sendFencedChange sends request with one fence after another, until one is not stale.
 func (c *Client) sendFencedChange(ctx context.Context, request protocol.BucketRequest) (protocol.MapResponse, error) {
 	// Another node may reach the control group while this one does not.
@@ -138,7 +147,7 @@ func (c *Client) sendFencedChange(ctx context.Context, request protocol.BucketRe
 	}
 	version := query.KnownVersion
 	var hasOldSignature bool
-	request.SignatureHash, _, hasOldSignature = router.GetSignature(ctx)
+	request.SignatureHash, hasOldSignature = router.GetWriteOptions(ctx).GetSignature()
 	for deadline := c.scheduler.Now() + c.timeout; ; {
 		if response.Map != nil {
 			version = response.Map.Version

@@ -21,6 +21,9 @@ import (
 // ErrNoSuchBucket, or makes DeleteBucket fail with ErrBucketNotEmpty. It needs a leader in every shard.
 // If it fails after it has aborted an upload, the error is ErrUnknownOutcome.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
+	if isDeleted, err := c.findEarlierDeletion(ctx, name); isDeleted || err != nil {
+		return err
+	}
 	// Puts wait while the bucket is closed, so a bucket in use is not closed at all.
 	if err := c.checkBucketEmpty(ctx, name); err != nil {
 		return err
@@ -41,6 +44,18 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 		_ = c.changeBucket(detachContext(context.WithoutCancel(ctx)), request) // The control group reopens it after a timeout.
 	}
 	return err
+}
+
+// findEarlierDeletion reports whether an earlier attempt of the call of ctx has deleted the bucket. It repeats the last
+// step for a version at which no bucket is closed, so only a request ID that the control group knows can succeed.
+func (c *Client) findEarlierDeletion(ctx context.Context, name string) (bool, error) {
+	if err := validateBucketName(name); err != nil || !router.GetWriteOptions(ctx).GetInvocationID().IsSet() {
+		return false, err
+	}
+	request := protocol.BucketRequest{Action: protocol.BucketDelete, Name: name, ClosedVersion: math.MaxUint64, OmitsOtherBuckets: true}
+	request.ID = c.newBucketRequestID(ctx, request.Action)
+	response, _, err := c.control.call(ctx, rpc.MethodChangeBucket, request, true)
+	return err == nil && response.Outcome == protocol.OutcomeOK, convertError(err)
 }
 
 // startDeletionRenewals keeps the control group from reopening a bucket, until finished is set. A renewal

@@ -295,18 +295,12 @@ func (c *Client) deletePieces(ctx context.Context, upload uploadRef, prefixes []
 	return nil
 }
 
-// fenceCommits makes the fence of every commit in flight stale.
+// fenceCommits makes the fence of every commit in flight stale, by a delete whose condition never holds. It has two
+// mutations, because a leader may answer a failing write of one without accepting it.
 func (c *Client) fenceCommits(ctx context.Context, upload uploadRef) error {
-	return c.sendFailingDelete(ctx, upload.bucket, upload.key, "")
-}
-
-// sendFailingDelete commits a delete whose condition never holds. It has two mutations, because a
-// leader may answer a failing write of one without accepting it.
-func (c *Client) sendFailingDelete(ctx context.Context, bucket, key, md5Prefix string) error {
 	randomMD5 := [md5.Size]byte(router.NewRequestID(c.scheduler))
-	copy(randomMD5[:], md5Prefix)
-	failing := Tile{Key: key, Condition: Condition{IfMD5: &randomMD5}}
-	err := c.writeBatch(ctx, bucket, rpc.MethodWrite, protocol.MutationDelete, []Tile{failing, failing})[0].Err
+	failing := Tile{Key: upload.key, Condition: Condition{IfMD5: &randomMD5}}
+	err := c.writeBatch(ctx, upload.bucket, rpc.MethodWrite, protocol.MutationDelete, []Tile{failing, failing})[0].Err
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrConditionFailed) {
 		return nil
 	}

@@ -52,7 +52,8 @@ func (c *Client) checkOmittedParts(ctx context.Context, upload uploadRef, parts 
 	if err != nil {
 		return err
 	}
-	return c.renewUpload(ctx, upload, record.Attributes)
+	// Each renewal is a check of its own, and must not get the result of an earlier one.
+	return c.renewUpload(router.WithStep(ctx, c.scheduler.Random()), upload, record.Attributes)
 }
 
 // confirmPart follows the write of a part's record. It returns ErrNoSuchUpload if the upload has ended without the part.

@@ -40,6 +40,9 @@ type Part struct {
 
 // CreateUpload opens a multipart upload, and returns its ID. It expires 7 days after its last part.
 func (c *Client) CreateUpload(ctx context.Context, bucket, key string, attributes Attributes) (string, error) {
+	if id, err := c.findEarlierUpload(ctx, bucket, key); id != "" || err != nil {
+		return id, err
+	}
 	upload, err := c.openUpload(ctx, bucket, uploadKindMultipart, Tile{Key: key, Attributes: attributes})
 	return upload.id, err
 }
@@ -78,10 +81,6 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 		return Part{}, err
 	}
 	recordKey := upload.getPieceKey(partRecordGroup, number)
-	if router.HasCaller(ctx) {
-		finished := c.startRenewals(tile.NewRoutingKey(upload.getPieceBucket(), recordKey), func() { c.pinHistory(upload.getPieceBucket(), recordKey) })
-		defer finished.Set()
-	}
 	written, digest, err := c.writePiecesIfSpace(ctx, upload, source.ExpectedSize, &pieceReader{source: source.Content, pieceSize: c.getPieceSize()}, nil)
 	var attributes Attributes
 	if err == nil {

@@ -38,23 +38,22 @@ func (c *Client) checkObjectCondition(ctx context.Context, bucket string, source
 	stored, err := c.Head(ctx, bucket, source.Key)
 	switch {
 	case errors.Is(err, ErrNotFound) && condition.IfMD5 != nil:
-		return ErrNotFound
+		return c.qualifyFailedCondition(ctx, bucket, source.Key, content, first, ErrNotFound)
 	case err == nil && (condition.IfAbsent || condition.IfMD5 != nil && *condition.IfMD5 != stored.MD5):
-		return c.qualifyFailedCondition(ctx, bucket, source.Key, content, first, stored.MD5)
+		return c.qualifyFailedCondition(ctx, bucket, source.Key, content, first, ErrConditionFailed)
 	case err == nil && source.ExpectedSize > 0 && source.ExpectedSize != stored.Size:
 		return protection
 	}
 	return nil
 }
 
-// qualifyFailedCondition returns ErrConditionFailed, or ErrUnknownOutcome if an earlier copy of the request of ctx has written key.
-func (c *Client) qualifyFailedCondition(ctx context.Context, bucket, key string, content *pieceReader, first [][]byte, storedMD5 [md5.Size]byte) error {
-	if !router.IsCopyDetectable(ctx) {
-		return ErrConditionFailed
-	}
-	digest := storedMD5
-	// Only a late copy is worth reading to its end, in case its first one has been replaced since.
-	if _, _, isOld := router.GetSignature(ctx); isOld {
+// qualifyFailedCondition returns cause, unless an earlier copy of the request of ctx may have written key. If that is
+// certain, it returns nil: the commit will then get the result of that copy.
+func (c *Client) qualifyFailedCondition(ctx context.Context, bucket, key string, content *pieceReader, first [][]byte, cause error) error {
+	var digest [md5.Size]byte
+	// A signature need not cover the content, so only the MD5 tells a late copy from another put.
+	options := router.GetWriteOptions(ctx)
+	if _, isOld := options.GetSignature(); isOld && !options.GetInvocationID().IsSet() {
 		hash := md5.New()
 		for _, piece := range first {
 			_, _ = hash.Write(piece) // A hash never fails.
@@ -66,9 +65,9 @@ func (c *Client) qualifyFailedCondition(ctx context.Context, bucket, key string,
 		}
 		digest = [md5.Size]byte(hash.Sum(nil))
 	}
-	_, err := c.Put(ctx, bucket, Tile{Key: key, MD5: &digest, Condition: Condition{IfMD5: &protocol.CopyProbeMD5}})
-	if err == nil || errors.Is(err, ErrNotFound) {
-		return ErrConditionFailed
+	writtenAt, err := c.FindEarlierAttempt(ctx, bucket, key, digest)
+	if err == nil && writtenAt.IsZero() {
+		return cause
 	}
 	return err
 }
@@ -81,7 +80,7 @@ func (c *Client) findProtection(ctx context.Context, bucket, key string) error {
 			return convertError(protocol.NewLegalHoldError(current.LegalHolds.Find(bucket, key)))
 		}
 	}
-	if protocol.IsCreateOnly(ctx) {
+	if router.GetWriteOptions(ctx).IsCreateOnly {
 		return denial(protocol.CreateOnlyMessage)
 	}
 	return nil

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"stripeseal/internal/base/sched"
-	"stripeseal/internal/base/tile"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
@@ -79,12 +77,7 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	if err != nil {
 		return Info{}, err
 	}
-	finished := c.startRenewals(tile.NewRoutingKey(bucket, upload.key), func() {
-		_ = c.renewUpload(context.Background(), upload, Attributes{})
-		if router.HasCaller(ctx) {
-			c.pinHistory(bucket, upload.key)
-		}
-	})
+	finished := c.startRenewals(upload)
 	info, err := c.streamObject(ctx, upload, &source, content, first)
 	finished.Set()
 	_ = c.closeUpload(context.WithoutCancel(ctx), upload) // The record expires if this fails.
@@ -97,26 +90,15 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	return info, err
 }
 
-// startRenewals calls renew periodically until finished is set, and after a split has moved pinnedKey to a shard that
-// has no pin for it. The next call makes up for a failure.
-func (c *Client) startRenewals(pinnedKey tile.RoutingKey, renew func()) (finished *sched.Event) {
+// startRenewals renews upload periodically until finished is set.
+func (c *Client) startRenewals(upload uploadRef) (finished *sched.Event) {
 	finished = &sched.Event{}
-	findShard := func() clustermap.ShardID { return c.maps.GetMap().FindShard(pinnedKey).ID }
 	c.scheduler.Go(func() {
-		for shard, dueAt := findShard(), c.scheduler.Now()+firstRenewalDelay; !finished.Wait(context.Background(), c.scheduler, time.Second); {
-			if findShard() != shard || c.scheduler.Now() >= dueAt {
-				shard = findShard()
-				renew()
-				dueAt = c.scheduler.Now() + streamRenewInterval
-			}
+		for delay := firstRenewalDelay; !finished.Wait(context.Background(), c.scheduler, delay); delay = streamRenewInterval {
+			_ = c.renewUpload(context.Background(), upload, Attributes{}) // The next renewal makes up for a failure.
 		}
 	})
 	return finished
-}
-
-// pinHistory makes the replicas keep the history of key, which a gateway's write needs since its request arrived.
-func (c *Client) pinHistory(bucket, key string) {
-	_ = c.sendFailingDelete(context.Background(), bucket, key, protocol.KeyPinPrefix) // Without the history, the write is refused.
 }
 
 func (c *Client) putSmallObject(ctx context.Context, bucket string, source *Object, pieces [][]byte) (_ Info, err error) {

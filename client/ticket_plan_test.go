@@ -25,7 +25,7 @@ func TestCopiesOfAnUploadWithATicketHaveTheSameRequestIDs(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		ctx := router.WithTicketRequest(t.Context(), func() *router.TicketRequest { return &router.TicketRequest{Ticket: ticket} })
+		ctx := router.WithTicket(t.Context(), &router.TicketRequest{Ticket: ticket})
 		var expected []int
 		for _, contentType := range []string{"", "image/jpeg", "image/jp2", strings.Repeat("x", router.MaxDerivedContentTypeSize)} {
 			for index := range len(tiles) / 2 {

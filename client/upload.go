@@ -51,10 +51,14 @@ func newTooLargeError(format string, arguments ...any) error {
 
 func (c *Client) newGroupID() string { return fmt.Sprintf("%016x", c.scheduler.Random()) }
 
-// newUploadID returns an ID that sorts by its time of creation.
-func (c *Client) newUploadID(kind string) string {
+// newUploadID returns an ID that sorts by its time of creation. That of an SDK's multipart upload ends with its call's.
+func (c *Client) newUploadID(ctx context.Context, kind string) string {
+	suffix := fmt.Sprintf("%02x%s", byte(c.scheduler.Random()), c.newGroupID())
+	if id := router.GetWriteOptions(ctx).GetInvocationID(); id.IsSet() && kind == uploadKindMultipart {
+		suffix = formatUploadSuffix(id)
+	}
 	milliseconds := c.scheduler.WallTime().UnixMilli() & (1<<(4*uploadTimeDigitCount) - 1)
-	return fmt.Sprintf("%0*x%s%02x%s", uploadTimeDigitCount, milliseconds, kind, byte(c.scheduler.Random()), c.newGroupID())
+	return fmt.Sprintf("%0*x%s%s", uploadTimeDigitCount, milliseconds, kind, suffix)
 }
 
 func getUploadKind(id string) string { return id[uploadTimeDigitCount:][:len(uploadKindStream)] }
@@ -90,7 +94,7 @@ func (c *Client) openUpload(ctx context.Context, bucket, kind string, target Til
 	if tile.IsInternalBucket(bucket) {
 		return uploadRef{}, validateBucketName(bucket)
 	}
-	upload := uploadRef{bucket, target.Key, c.newUploadID(kind)}
+	upload := uploadRef{bucket, target.Key, c.newUploadID(ctx, kind)}
 	// An overwrite would count as the removal of the record, and close the upload.
 	record := Tile{Key: upload.getRecordKey(), Attributes: target.Attributes, Condition: Condition{IfAbsent: true}, manifest: &manifest{uploadID: upload.id}}
 	failed, err := c.tryInternalWrite(ctx, upload.getRecordBucket(), rpc.MethodWrite, []Tile{record})

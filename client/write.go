@@ -74,7 +74,7 @@ func (c *Client) SetAttributes(ctx context.Context, bucket, key string, attribut
 		if err != nil {
 			return Info{}, err
 		}
-		limit := router.GetModificationLimit(ctx)
+		limit := router.GetWriteOptions(ctx).ModificationLimit
 		if condition.IfAbsent || (condition.IfMD5 != nil && *condition.IfMD5 != info.MD5) || limit != 0 && info.ModifiedAt.UnixMilli() > limit {
 			return Info{}, ErrConditionFailed
 		}
@@ -106,7 +106,8 @@ type mutationBatch struct {
 }
 
 func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Method, kind protocol.MutationKind, tiles []Tile) []Result {
-	batch := &mutationBatch{bucket, method, tiles, make([]protocol.Mutation, len(tiles)), make([]Result, len(tiles)), router.HasTicket(ctx)}
+	options := router.GetWriteOptions(ctx)
+	batch := &mutationBatch{bucket, method, tiles, make([]protocol.Mutation, len(tiles)), make([]Result, len(tiles)), options.Ticket != nil}
 	entries := make([]batchEntry, 0, len(tiles))
 	maxTileSize, totalSize := c.GetMaxTileSize(), 0
 	for index := range tiles {
@@ -117,11 +118,25 @@ func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Metho
 			totalSize += len(source.Data)
 		}
 	}
-	if !tile.IsInternalBucket(bucket) && protocol.IsCreateOnly(ctx) {
+	if !tile.IsInternalBucket(bucket) && options.IsCreateOnly {
 		for index := range batch.mutations {
 			batch.mutations[index].Protection = protocol.ProtectionCreateOnly
 		}
 	}
+	if len(entries) > 1 && options.IsCopyDetectable() {
+		for step, stepEntries := range splitByOccurrence(entries) {
+			c.sendEntries(router.WithStep(ctx, uint64(step)), batch, stepEntries, totalSize)
+		}
+	} else {
+		c.sendEntries(ctx, batch, entries, totalSize)
+	}
+	c.readUnchangedTimes(ctx, bucket, batch.results)
+	return batch.results
+}
+
+// sendEntries sets the results of entries, whose contents have at most totalSize bytes.
+func (c *Client) sendEntries(ctx context.Context, batch *mutationBatch, entries []batchEntry, totalSize int) {
+	bucket := batch.bucket
 	c.runBatch(ctx, bucket, entries, batch.results, func(shardBatches []shardBatch) {
 		if len(shardBatches) > 1 && router.HasCaller(ctx) {
 			sched.RunLimited(c.scheduler, len(shardBatches), maxParallelRequests, func(index int) {
@@ -137,8 +152,6 @@ func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Metho
 			_ = c.sendSequence(ctx, batch, sequences[index]) // The results have the error.
 		})
 	})
-	c.readUnchangedTimes(ctx, bucket, batch.results)
-	return batch.results
 }
 
 // readUnchangedTimes gives each put that has kept an equal tile the time of that tile, or the zero time if it cannot be read.
@@ -307,6 +320,8 @@ func convertWriteOutcome(outcome protocol.Outcome, denials *[]string) error {
 		return denial(message)
 	case protocol.OutcomeUnavailable:
 		return newRefusal(ErrUnavailable, "the key has equal content, but too few nodes confirm that it is readable")
+	case protocol.OutcomeDeferred:
+		return errWrongShard // runBatch sends the mutation again.
 	case protocol.OutcomeNotFound:
 		return ErrNotFound
 	case protocol.OutcomeConditionFailed:

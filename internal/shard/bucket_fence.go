@@ -35,7 +35,7 @@ func (w *tileWriter) fenceBucket(sender caller, request *protocol.FenceBucketReq
 	}
 	// This stops an abandoned put that takes a new fence after the bucket has been created again.
 	if start := tile.NewCatalogKey(request.Bucket, ""); sender.keys.Contains(start) || strings.HasPrefix(string(sender.keys.Start), string(start)) {
-		if err := w.term.Sequencer.Commit(&state.PrefixDeleteOperation{Key: start}); err != nil {
+		if err := w.orderer.LogPrefixDelete(start); err != nil {
 			return nil, err
 		}
 	}

@@ -27,7 +27,10 @@ func (w *tileWriter) deleteLocalities(sender caller, request *protocol.DeleteLoc
 		if err != nil {
 			return nil, err
 		}
-		return w.describeEarlierBatch(sender, request, result)
+		response = &protocol.DeleteLocalitiesResponse{}
+		err = decodeSliceEnd(request.ID, result, response.Decode)
+		response.DeletedCount = result.DeletedCount
+		return response, err
 	}
 	w.paceDeletes(response.DeletedCount)
 	return response, nil
@@ -85,11 +88,12 @@ func (w *tileWriter) deleteBatch(sender caller, request *protocol.DeleteLocaliti
 		return nil, err
 	}
 	w.catalog.NoteShrunk(empty, w.term.Now())
-	result, isDuplicate, err := w.commitDeletes(request.Bucket, &slice, precondition)
+	response.OldestKeptAt = slice.oldestKeptAt
+	result, isDuplicate, err := w.commitDeletes(&slice, response, precondition)
 	if isDuplicate {
 		return nil, cmp.Or[error](err, errUnknownSliceEnd) // Sequencer.Refuse returns the result.
 	}
 	w.service.recordDeletes(sender, request.Bucket, &slice, err)
-	response.DeletedCount, response.OldestKeptAt = result.DeletedCount, slice.oldestKeptAt
+	response.DeletedCount = result.DeletedCount
 	return response, err
 }

@@ -29,7 +29,10 @@ func (w *tileWriter) deletePrefix(sender caller, request *protocol.DeletePrefixR
 	if err != nil {
 		return nil, err
 	}
-	return w.describeEarlierDelete(sender, request, result)
+	response = &protocol.DeletePrefixResponse{}
+	err = decodeSliceEnd(request.ID, result, response.Decode)
+	response.DeletedCount = result.DeletedCount
+	return response, err
 }
 
 func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePrefixRequest, precondition *sequencer.WritePrecondition) (*protocol.DeletePrefixResponse, error) {
@@ -64,10 +67,12 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	if err != nil {
 		return nil, err
 	}
-	result, isDuplicate, err := w.commitDeletes(request.Bucket, &slice, precondition)
+	response := &protocol.DeletePrefixResponse{Cursor: cursor, OldestKeptAt: slice.oldestKeptAt}
+	result, isDuplicate, err := w.commitDeletes(&slice, response, precondition)
 	if isDuplicate {
 		return nil, cmp.Or[error](err, errUnknownSliceEnd) // Sequencer.Refuse returns the result.
 	}
 	w.service.recordDeletes(sender, request.Bucket, &slice, err)
-	return &protocol.DeletePrefixResponse{DeletedCount: result.DeletedCount, Cursor: cursor, OldestKeptAt: slice.oldestKeptAt}, err
+	response.DeletedCount = result.DeletedCount
+	return response, err
 }

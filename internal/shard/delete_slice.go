@@ -6,6 +6,7 @@ import (
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
@@ -29,9 +30,6 @@ type deleteSlice struct {
 	keyBytes, visitCount int
 	// oldestKeptAt is the least ModifiedAt of the examined tiles that stay.
 	oldestKeptAt int64
-	// lastModifiedAt is the ModifiedAt of the last of keys, if tracksTime is set.
-	lastModifiedAt int64
-	tracksTime     bool
 }
 
 func newDeleteSlice(bucket string, modifiedBefore int64, holds *clustermap.LegalHolds) deleteSlice {
@@ -61,17 +59,14 @@ func (w *tileWriter) collectDeletes(sender caller, scan keyScan, slice *deleteSl
 				return skipper.skipYoungTiles(key, slice), false
 			}
 		}
-		if slice.tracksTime {
-			slice.lastModifiedAt = index.GetEntry().Info.ModifiedAt
-		}
 		slice.keys = append(slice.keys, scan.base+tile.RoutingKey(key))
 		slice.keyBytes += len(key)
 		return "", false
 	})
 }
 
-// commitDeletes is submitWrite for slice. An empty slice needs no log entry.
-func (w *tileWriter) commitDeletes(bucket string, slice *deleteSlice, precondition *sequencer.WritePrecondition) (result state.WriteResult, isDuplicate bool, err error) {
+// commitDeletes is submitWrite for slice. An empty slice needs no log entry. response lacks only its count.
+func (w *tileWriter) commitDeletes(slice *deleteSlice, response codec.Encodable, precondition *sequencer.WritePrecondition) (result state.WriteResult, isDuplicate bool, err error) {
 	precondition.Keys = slice.keys
 	if isKnown, err := w.term.Sequencer.FindAttemptOrRejection(precondition); len(slice.keys) == 0 && !isKnown {
 		// After any other error, an earlier attempt may have deleted the tiles.
@@ -80,10 +75,11 @@ func (w *tileWriter) commitDeletes(bucket string, slice *deleteSlice, preconditi
 		}
 		return state.WriteResult{}, false, err
 	}
-	write := &state.WriteOperation{ID: precondition.ID, Bucket: bucket, ModifiedBefore: slice.modifiedBefore, Mutations: make([]protocol.Mutation, len(slice.keys))}
+	write := &state.WriteOperation{ID: precondition.ID, Bucket: slice.bucket, ModifiedBefore: slice.modifiedBefore, Mutations: make([]protocol.Mutation, len(slice.keys))}
 	for index, routingKey := range slice.keys {
 		_, key := routingKey.Split()
 		write.Mutations[index] = protocol.Mutation{Kind: protocol.MutationDelete, Key: key}
 	}
+	write.SliceEnd = encodeSliceEnd(precondition.ID, response)
 	return w.submitWrite(write, precondition)
 }

@@ -10,6 +10,8 @@ import (
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
+	"stripeseal/internal/shard/ordering"
+	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
@@ -73,7 +75,12 @@ func (s *Service) addHandlers() {
 	handle(s, rpc.MethodAttribution, getLeader, (*leader).serveAttribution)
 	handle(s, rpc.MethodFindPrefixDelete, getLeader, (*leader).servePrefixQuery)
 	handle(s, rpc.MethodListUnreadable, getLeader, (*leader).listUnreadable)
-	s.Server.Handle(rpc.MethodReadHistory, s.serveHistory)
+	s.ordering = ordering.NewNode(s.shared, s.Server, func(shard clustermap.ShardID) (replication.Replica, state.View) {
+		if hosted := s.findReplica(shard); hosted != nil {
+			return hosted.raft, hosted.state
+		}
+		return nil, state.View{}
+	})
 	handle(s, rpc.MethodRequireCheckpoint, getLeader, (*leader).requireCheckpoint)
 	handle(s, rpc.MethodReconcile, getLeader, (*leader).serveReconcile)
 	handle(s, rpc.MethodFindSegments, getLeader, (*leader).findSegments)

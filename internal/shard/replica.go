@@ -17,12 +17,11 @@ import (
 
 // shardReplica is one replica of a shard on this node. It implements replication.StateMachine.
 type shardReplica struct {
-	service   *Service
-	id        clustermap.ShardID
-	raft      replication.Replica
-	machine   *state.Machine
-	state     state.View
-	changeLog sequencer.ChangeLog
+	service *Service
+	id      clustermap.ShardID
+	raft    replication.Replica
+	machine *state.Machine
+	state   state.View
 	// leader is nil unless the replica leads.
 	leader atomic.Pointer[leader]
 }
@@ -30,7 +29,6 @@ type shardReplica struct {
 // leader serves the requests of one term. A successor can rebuild all of its state.
 type leader struct {
 	service   *Service
-	changeLog *sequencer.ChangeLog
 	term      *leadership.Term
 	catalog   *catalog.Registry
 	jobs      *jobs.Set
@@ -50,12 +48,7 @@ func (r *shardReplica) isUnfilledChild(clusterMap *clustermap.Map) bool {
 
 // Load implements replication.StateMachine.
 func (r *shardReplica) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
-	r.changeLog.Reset(appliedIndex, r.service.Scheduler.Now())
-	references, err := r.machine.Load(appliedIndex)
-	if err == nil && !r.state.HasCommands() {
-		r.changeLog.NoteEmptyState()
-	}
-	return references, err
+	return r.machine.Load(appliedIndex)
 }
 
 // Apply implements replication.StateMachine.
@@ -77,7 +70,6 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 		r.service.emptied.add(key)
 	}
 	r.service.removedUploads.addRemovals(applied.RemovedManifests, shardTerm{r.id, leaderTerm})
-	r.changeLog.AddEntries(entries, &applied, r.state.GetRangeState(), currentSequencer)
 	for _, index := range applied.ReleasedPayloads {
 		r.raft.ReleasePayload(index)
 	}
@@ -93,7 +85,7 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 		notify(applied.RemovedManifests)
 	}
 	for index, entry := range entries {
-		currentSequencer.Complete(entry.Index, applied.Commands[index].Position, applied.Results[index])
+		currentSequencer.Complete(entry.Index, &applied.Commands[index], applied.Results[index])
 	}
 	return nil
 }
@@ -111,10 +103,11 @@ func (r *shardReplica) StartLeading(termNumber, _ uint64) {
 		Payloads: sequencer.NewPayloadCache(&service.payloadCacheFreeBytes),
 	}
 	term.Start()
-	started := &leader{service: service, changeLog: &r.changeLog, term: term, catalog: catalog.NewRegistry(term, service.Transport)}
+	started := &leader{service: service, term: term, catalog: catalog.NewRegistry(term, service.Transport)}
 	started.jobs = jobs.NewSet(service.jobs, term, started.catalog)
 	started.reader = &tileReader{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
-	started.writer = &tileWriter{service: service, changeLog: &r.changeLog, term: term, catalog: started.catalog, jobs: started.jobs}
+	started.writer = &tileWriter{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
+	started.writer.orderer = service.ordering.NewOrderer(term, started.catalog)
 	r.state.RLock()
 	started.writer.holds.term, started.writer.holds.minMapVersion = term, r.state.GetTotals().MinMapVersion
 	r.state.RUnlock()
@@ -127,6 +120,7 @@ func (r *shardReplica) StopLeading() {
 	if previous := r.leader.Swap(nil); previous != nil {
 		previous.term.Stop()
 		previous.reader.waiting.failAll()
+		r.state.GetHistory().ReleaseIndexes()
 	}
 }
 

@@ -16,7 +16,7 @@ func FuzzDecodeRequests(f *testing.F) {
 	f.Add((&state.GrowReferencesOperation{References: []state.SegmentReference{{Bytes: 9}}}).Append(nil))
 	f.Fuzz(func(_ *testing.T, input []byte) {
 		for _, request := range []interface{ Decode(reader *wire.Reader) }{
-			&catalogChange{}, &jobs.OrphanQuery{}, &jobs.SegmentIDs{}, &attributionRequest{}, &unregisterRequest{}, &catalog.PrefixQuery{}, &historyQuery{},
+			&catalogChange{}, &jobs.OrphanQuery{}, &jobs.SegmentIDs{}, &attributionRequest{}, &unregisterRequest{}, &catalog.PrefixQuery{},
 		} {
 			request.Decode(wire.NewReader(input))
 		}

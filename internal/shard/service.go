@@ -23,6 +23,7 @@ import (
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/ordering"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
@@ -103,7 +104,7 @@ type Service struct {
 	emptied               emptiedDirectories
 	mapChanged            sched.Signal
 	refusals              refusalMonitor
-	unresponsivePeers     unresponsivePeers
+	ordering              *ordering.Node
 	handlers              map[rpc.Method]shardHandler
 
 	mutex    sync.RWMutex

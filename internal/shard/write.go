@@ -3,8 +3,6 @@ package shard
 import (
 	"context"
 	"errors"
-	"slices"
-	"sync/atomic"
 	"unicode/utf8"
 
 	"stripeseal/internal/base/tile"
@@ -16,6 +14,7 @@ import (
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/ordering"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/transport/protocol"
@@ -23,16 +22,13 @@ import (
 
 // tileWriter serves the writes of one term.
 type tileWriter struct {
-	service   *Service
-	changeLog *sequencer.ChangeLog
-	term      *leadership.Term
-	catalog   *catalog.Registry
-	jobs      *jobs.Set
-	uploads   uploadLocks
-	running   sequencer.RunningWrites
-	holds     holdGate
-	// lastBackdatingAt is the ModifiedAt of this term's last write that gave a tile an earlier one.
-	lastBackdatingAt atomic.Int64
+	service *Service
+	orderer *ordering.Orderer
+	term    *leadership.Term
+	catalog *catalog.Registry
+	jobs    *jobs.Set
+	uploads uploadLocks
+	holds   holdGate
 }
 
 // write serves rpc.MethodWrite.
@@ -56,98 +52,68 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 		}
 		return &protocol.WriteResponse{ModifiedAt: int64(w.term.Now())}, nil
 	}
-	precondition := sequencer.NewPrecondition(request, w.term.Sequencer)
-	w.correctSignatureAge(precondition)
-	result, err := w.commitRequest(sender, request, maxBytes, precondition, commit)
-	if err != nil {
-		result, err = w.term.Sequencer.Refuse(precondition, err)
-	}
-	if err == nil && request.Fence.Term < w.term.Number {
-		w.changeLog.AddRetriedWrite(precondition)
-	}
-	if !errors.Is(err, sequencer.ErrStaleFence) {
-		w.running.EndAttempt(request.ID, false, w.term.Now())
-	} else {
-		defer func() { w.running.EndAttempt(request.ID, err != nil, w.term.Now()) }()
-	}
-	switch {
-	case len(request.Mutations) != 1 || len(precondition.Keys) != 1:
-	case errors.Is(err, replication.ErrNotLeader):
-		// After a handover that fails, the write returns with the same fence and needs its reservation.
-	case errors.Is(err, sequencer.ErrStaleFence):
-		result, err = w.resolveOrReserve(sender, &request.Mutations[0], precondition)
-	case errors.Is(err, sequencer.ErrDelayed):
-		result, err = w.resolveDelayedWrite(sender, &request.Mutations[0], precondition)
-	default:
-		w.term.Sequencer.Reservations.Release(precondition)
-	}
+	write := w.orderer.NewWrite(request, sender.keys)
+	result, err := w.runStages(sender, request, &write, maxBytes, commit)
+	result, err = w.orderer.Finish(&write, result, err)
 	w.paceDeletes(result.DeletedCount)
 	if err != nil {
-		return nil, w.qualifyRefusal(request.Mutations, precondition, err)
-	}
-	if slices.ContainsFunc(result.Outcomes, isConditionFailure) && w.isDetectedCopy(request.Mutations, precondition) {
-		return nil, sequencer.ErrPossibleCopy
+		return nil, err
 	}
 	result.Outcomes = w.checkUnchangedPuts(request, result.Outcomes)
-	return newWriteResponse(request, result, precondition.LegalHolds)
+	return newWriteResponse(request, result, write.LegalHolds)
 }
 
-func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest, maxBytes int, precondition *sequencer.WritePrecondition, commit committer) (_ state.WriteResult, err error) {
-	precondition.Keys, err = validateWrite(sender, request, maxBytes)
+// runStages validates, authorizes, orders, admits and commits one attempt of request.
+func (w *tileWriter) runStages(
+	sender caller, request *protocol.WriteRequest, write *ordering.Write, maxBytes int, commit committer,
+) (none state.WriteResult, err error) {
+	if err := validateWrite(request, sender.clusterMap.Settings.GetMaxTileSize(), maxBytes); err != nil {
+		return none, err
+	}
+	if write.Keys, err = authorizeWrite(sender, request); err != nil {
+		return none, err
+	}
+	write.PutKeys = selectPutKeys(write.Mutations, write.Keys)
+	w.jobs.Splitter.WaitForCopy(write.Keys)
+	if earlier, err := w.orderer.Begin(write); err != nil {
+		return none, err
+	} else if earlier != nil {
+		return *earlier, nil
+	}
+	if err := w.admitWrite(sender, request, write); err != nil {
+		return none, err
+	}
+	if err := w.orderer.Check(write); err != nil {
+		return none, err
+	}
+	write.PutLocalities, err = w.catalog.PinLocalities(write.PutKeys)
+	defer w.catalog.Unpin(write.PutLocalities)
 	if err != nil {
-		return state.WriteResult{}, err
+		return none, err
 	}
-	w.jobs.Splitter.WaitForCopy(precondition.Keys)
-	// A protection acts as a condition, also for a write that BeginAttempt refuses.
-	protectMutations(sender, request, nil)
-	precondition.IsOverwrite = isOverwrite(request.Mutations)
-	if err := w.running.BeginAttempt(precondition, w.term.Sequencer); err != nil {
-		return state.WriteResult{}, err
-	}
-	if err := w.checkCallCopy(request.Mutations, precondition); err != nil {
-		return state.WriteResult{}, err
-	}
-	for _, key := range precondition.Keys {
+	return commit(&state.WriteOperation{ID: request.ID, Bucket: request.Bucket, Mutations: request.Mutations}, write.WritePrecondition)
+}
+
+// admitWrite checks the shard's space and the bucket, and protects the keys that are under a legal hold.
+func (w *tileWriter) admitWrite(sender caller, request *protocol.WriteRequest, write *ordering.Write) (err error) {
+	for _, key := range write.Keys {
 		w.jobs.Splitter.RecordWrite(key)
 	}
-	write := &state.WriteOperation{ID: request.ID, Bucket: request.Bucket, Mutations: request.Mutations}
-	putKeys := selectPutKeys(write.Mutations, precondition.Keys)
-	if len(putKeys) > 0 {
-		if !w.term.Replica.HasSSDSpace() {
-			return state.WriteResult{}, protocol.NewError(protocol.StatusFull, "shard %d: %v", w.term.ID, replication.ErrSSDsFull)
-		}
-		if err := w.checkBucket(sender.clusterMap, request.Bucket, putKeys[0]); err != nil {
-			return state.WriteResult{}, err
-		}
-	} else if err := checkBucketExists(w.term, sender.clusterMap, request.Bucket); err != nil {
-		return state.WriteResult{}, err
+	switch {
+	case len(write.PutKeys) == 0:
+		err = checkBucketExists(w.term, sender.clusterMap, request.Bucket)
+	case !w.term.Replica.HasSSDSpace():
+		err = protocol.NewError(protocol.StatusFull, "shard %d: %v", w.term.ID, replication.ErrSSDsFull)
+	default:
+		err = w.checkBucket(sender.clusterMap, request.Bucket, write.PutKeys[0])
 	}
-	precondition.LegalHolds, err = w.holds.getHolds(sender.clusterMap)
-	if err != nil {
-		return state.WriteResult{}, err
+	if err == nil {
+		write.LegalHolds, err = w.holds.getHolds(sender.clusterMap)
 	}
-	protectMutations(sender, request, precondition.LegalHolds)
-	precondition.IsOverwrite = isOverwrite(request.Mutations)
-	// A ticket is from a time when the caller waited, whatever any clock shows.
-	if precondition.Timing.MayBeAbandoned() && !precondition.Timing.HasTicket && request.Fence.Term == w.term.Number {
-		if err := w.checkDelayedWrite(sender, write, precondition); err != nil {
-			return state.WriteResult{}, err
-		}
+	if err == nil {
+		protectMutations(sender, request, write.LegalHolds)
 	}
-	if request.TicketFence != (protocol.Fence{}) {
-		if err := w.checkTicketFence(precondition); err != nil {
-			return state.WriteResult{}, err
-		}
-	}
-	if err := w.checkModificationLimit(precondition); err != nil {
-		return state.WriteResult{}, err
-	}
-	precondition.PutLocalities, err = w.catalog.PinLocalities(putKeys)
-	defer w.catalog.Unpin(precondition.PutLocalities)
-	if err != nil {
-		return state.WriteResult{}, err
-	}
-	return commit(write, precondition)
+	return err
 }
 
 // selectPutKeys returns the keys whose mutations may create a tile.
@@ -160,11 +126,9 @@ func selectPutKeys(mutations []protocol.Mutation, keys []tile.RoutingKey) (putKe
 	return putKeys
 }
 
-// validateWrite returns the routing key of each mutation.
-func validateWrite(sender caller, request *protocol.WriteRequest, maxBytes int) ([]tile.RoutingKey, error) {
+// authorizeWrite returns the routing key of each mutation. It protects the keys that the sender may only create.
+func authorizeWrite(sender caller, request *protocol.WriteRequest) ([]tile.RoutingKey, error) {
 	keys := make([]tile.RoutingKey, len(request.Mutations))
-	maxTileSize := sender.clusterMap.Settings.GetMaxTileSize()
-	contentBytes, headerBytes := 0, 0
 	for index := range request.Mutations {
 		mutation := &request.Mutations[index]
 		verb := clustermap.VerbWrite
@@ -178,32 +142,40 @@ func validateWrite(sender caller, request *protocol.WriteRequest, maxBytes int) 
 		if err := checkBackdating(sender, request.Bucket, mutation); err != nil {
 			return nil, err
 		}
+	}
+	protectMutations(sender, request, nil)
+	return keys, nil
+}
+
+// validateWrite checks the limits and the checksums of request.
+func validateWrite(request *protocol.WriteRequest, maxTileSize, maxBytes int) error {
+	contentBytes, headerBytes := 0, 0
+	for index := range request.Mutations {
+		mutation := &request.Mutations[index]
 		switch {
 		case mutation.Key == "" || len(mutation.Key) > tile.GetMaxKeyLength(request.Bucket):
-			return nil, protocol.NewError(protocol.StatusInvalid, "key of mutation %d has %d bytes, expected 1 to %d", index, len(mutation.Key), tile.GetMaxKeyLength(request.Bucket))
+			return protocol.NewError(protocol.StatusInvalid, "key of mutation %d has %d bytes, expected 1 to %d", index, len(mutation.Key), tile.GetMaxKeyLength(request.Bucket))
 		case mutation.Kind == protocol.MutationPut && !utf8.ValidString(mutation.Key) && !tile.IsInternalBucket(request.Bucket):
-			return nil, protocol.NewError(protocol.StatusInvalid, "key of mutation %d is not valid UTF-8", index)
+			return protocol.NewError(protocol.StatusInvalid, "key of mutation %d is not valid UTF-8", index)
 		case len(mutation.Data) > maxTileSize:
-			return nil, protocol.NewError(protocol.StatusInvalid, "tile of %d bytes exceeds the limit of %d", len(mutation.Data), maxTileSize)
+			return protocol.NewError(protocol.StatusInvalid, "tile of %d bytes exceeds the limit of %d", len(mutation.Data), maxTileSize)
 		case mutation.Kind == protocol.MutationPut && wire.Checksum(mutation.Data) != mutation.Info.Checksum:
-			return nil, protocol.NewError(protocol.StatusInvalid, "content of mutation %d does not match its checksum", index)
+			return protocol.NewError(protocol.StatusInvalid, "content of mutation %d does not match its checksum", index)
 		}
 		contentBytes += len(mutation.Data)
 		headerBytes += len(mutation.Key) + len(mutation.Info.Attributes)
 	}
 	if contentBytes > maxBytes || headerBytes > protocol.MaxWriteHeaderBytes {
-		return nil, protocol.NewError(protocol.StatusInvalid, "request has %d content bytes and %d key and attribute bytes; the limits are %d and %d",
+		return protocol.NewError(protocol.StatusInvalid, "request has %d content bytes and %d key and attribute bytes; the limits are %d and %d",
 			contentBytes, headerBytes, maxBytes, protocol.MaxWriteHeaderBytes)
 	}
-	return keys, nil
+	return nil
 }
 
 // submitWrite commits a write, and stages the puts that have no placement.
 func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequencer.WritePrecondition) (result state.WriteResult, isDuplicate bool, err error) {
 	var payload [][]byte
-	isBackdated := false
 	for index := range write.Mutations {
-		isBackdated = isBackdated || write.Mutations[index].IsBackdated
 		if data := write.Mutations[index].Data; len(data) > 0 && write.GetPlacement(index).SegmentNumber == 0 {
 			payload = append(payload, data)
 		}
@@ -225,9 +197,7 @@ func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequ
 			return state.WriteResult{}, false, err
 		}
 		write.ModifiedAt = now.Timestamp.UnixMilli()
-		if isBackdated {
-			w.lastBackdatingAt.Store(write.ModifiedAt)
-		}
+		w.orderer.SetOrigin(write, precondition)
 		result, isDuplicate, err = w.submitInWindow(write, &sequencer.Submission{Payload: payload, Precondition: precondition, Deadline: deadline})
 		if errors.Is(err, sequencer.ErrReserved) {
 			w.term.Sequencer.Reservations.RunWhenFree(w.term.Scheduler, precondition.IsBlockedBy, deadline, func() {})
@@ -256,6 +226,9 @@ func (w *tileWriter) submitInWindow(write *state.WriteOperation, submitted *sequ
 			return state.WriteResult{}, false, replication.ErrOverloaded
 		}
 		defer w.service.stagingWindow.Release(size)
+	}
+	if !write.HasOrigin {
+		defer w.term.State.GetHistory().SetPendingOrigin(write.ID, write.Origin)()
 	}
 	return w.term.Sequencer.Submit(write, submitted)
 }

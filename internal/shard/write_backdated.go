@@ -7,7 +7,7 @@ import (
 )
 
 // checkBackdating validates a mutation that brings its own time. That time decides when lifecycle
-// rules delete the tile, so it needs the verb that sets those rules. Fences and the change log never use it.
+// rules delete the tile, so it needs the verb that sets those rules. Fences and the write history never use it.
 func checkBackdating(sender caller, bucket string, mutation *protocol.Mutation) error {
 	switch {
 	case !mutation.IsBackdated:

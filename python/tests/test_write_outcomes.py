@@ -213,10 +213,7 @@ def test_invalid_tile_does_not_hide_unknown_outcome(plain_cluster: Cluster) -> N
             client.upload([("repeated", LARGE_CONTENT), ("repeated", b"1")])
 
 
-@pytest.mark.parametrize(
-    "is_changed",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug"))],
-)
+@pytest.mark.parametrize("is_changed", [False, True])
 def test_late_copy_of_copy_object_is_not_refused_after_its_key_has_changed(
     plain_cluster: Cluster, is_changed: bool
 ) -> None:

@@ -41,7 +41,7 @@ type Clock struct {
 	current     atomic.Pointer[estimate]
 	verified    *atomic.Pointer[verifiedOffset]
 	roundSignal sched.Signal
-	gains       *gainDetector
+	peerClocks  peerClocks
 
 	mutex sync.Mutex
 	// nextEstimate is set and replaced when current changes.
@@ -72,7 +72,7 @@ type Reading struct {
 
 // Start returns a Clock that samples its peers in the background. They must call Serve.
 func Start(config Config) *Clock {
-	c := &Clock{config: config, roundSignal: config.Scheduler.NewSignal(), gains: newGainDetector(), nextEstimate: &sched.Event{}}
+	c := &Clock{config: config, roundSignal: config.Scheduler.NewSignal(), nextEstimate: &sched.Event{}}
 	c.verified = &config.Server.verified
 	config.Scheduler.Go(c.runRounds)
 	return c
@@ -155,7 +155,7 @@ func (c *Clock) runRounds() {
 	for {
 		startedAt := scheduler.Now()
 		localOffset := time.Duration(scheduler.WallTime().UnixNano()) - scheduler.Now()
-		if samples, peers := collectSamples(c.config, c.gains, c.verified.Load()); samples != nil {
+		if samples, peers := collectSamples(c.config, &c.peerClocks, c.verified.Load()); samples != nil {
 			c.publishEstimate(&estimate{bounds: combineSamples(samples), startedAt: startedAt, localOffset: localOffset}, peers)
 		} else {
 			sched.Sleep(scheduler, retryInterval)

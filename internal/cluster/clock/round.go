@@ -48,7 +48,7 @@ func Serve(server rpc.Server, scheduler sched.Scheduler) *Server {
 type round struct {
 	Config
 	answered    sched.Signal
-	gains       *gainDetector
+	peerClocks  *peerClocks
 	ownVerified *verifiedOffset
 
 	mutex        sync.Mutex
@@ -58,12 +58,12 @@ type round struct {
 }
 
 // collectSamples returns samples of the local wall clock and of at least two others, or nil, and the verified times of those peers.
-func collectSamples(config Config, gains *gainDetector, ownVerified *verifiedOffset) ([]bounds, []verifiedSample) {
+func collectSamples(config Config, peerClocks *peerClocks, ownVerified *verifiedOffset) ([]bounds, []verifiedSample) {
 	sentAt := config.Scheduler.Now()
 	wallTime := config.Scheduler.WallTime()
 	r := &round{
 		Config: config, answered: config.Scheduler.NewSignal(), ownVerified: ownVerified,
-		samples: []bounds{newSample(wallTime, sentAt, config.Scheduler.Now())}, gains: gains,
+		samples: []bounds{newSample(wallTime, sentAt, config.Scheduler.Now())}, peerClocks: peerClocks,
 	}
 	for addresses := range slices.Chunk(listPeers(config.Maps.GetMap(), config.NodeID), batchSize) {
 		if samples, verified := r.sampleBatch(addresses); len(samples) >= minSampleCount {
@@ -118,17 +118,25 @@ func (r *round) sampleBatch(addresses []string) (samples []bounds, verified []ve
 	}
 }
 
+// readPeerClock also adds its result to samples.
+func readPeerClock(config *Config, address string, samples *peerClocks) (_ clockResponse, sentAt, receivedAt time.Duration, _ error) {
+	sentAt = config.Scheduler.Now()
+	response, err := rpc.CallJSON[clockResponse](context.Background(), config.Transport, address, rpc.MethodReadClock, sampleTimeout, struct{}{})
+	receivedAt = config.Scheduler.Now()
+	if err == nil {
+		samples.addSample(address, peerSample{time.Duration(response.UnixMicroseconds) * time.Microsecond, sentAt, receivedAt})
+	}
+	return response, sentAt, receivedAt, err
+}
+
 func (r *round) samplePeer(address string) {
-	sentAt := r.Scheduler.Now()
-	response, err := rpc.CallJSON[clockResponse](context.Background(), r.Transport, address, rpc.MethodReadClock, sampleTimeout, struct{}{})
-	receivedAt := r.Scheduler.Now()
+	response, sentAt, receivedAt, err := readPeerClock(&r.Config, address, r.peerClocks)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// After a pause of this process, the sample's bounds are too wide.
 	if err == nil && receivedAt-sentAt <= sampleTimeout {
 		sample := newSample(time.UnixMicro(response.UnixMicroseconds), sentAt, receivedAt)
 		r.samples = append(r.samples, sample)
-		r.gains.addSample(address, sample, r.Scheduler.Now())
 		if response.VerifiedMicroseconds != 0 {
 			verified := newSample(time.UnixMicro(response.VerifiedMicroseconds), sentAt, receivedAt)
 			r.verified = append(r.verified, verifiedSample{verified, response.Epoch})

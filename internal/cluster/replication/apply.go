@@ -118,7 +118,7 @@ func (r *replica) prepareEntries(queue []*raftpb.Message) (entries []Entry) {
 		for _, committed := range m.GetEntries() {
 			r.applyingIndex = committed.GetIndex()
 			if entry := parseEntry(committed); isProposal(committed) && !entry.isCopy {
-				entry.ReceivedBy = r.receipts.getBound(committed.GetTerm(), r.host.scheduler.Now())
+				entry.ReceivedBy = r.receipts.takeBound(committed.GetIndex(), r.host.scheduler.Now())
 				entries = append(entries, entry)
 				if entry.Payload.Size > 0 {
 					r.payloads.retained[entry.Index] = entry.Payload

@@ -42,15 +42,11 @@ type CallerTiming struct {
 	SignatureHash uint32
 	// HasNonce is as in protocol.Timing.
 	HasNonce bool
+	// InvocationID and IsRetry are as in protocol.Timing.
+	InvocationID protocol.InvocationID
+	IsRetry      bool
 	// CallID is protocol.Timing.CallID.
 	CallID uint64
-}
-
-type callerKey struct{}
-
-// WithCaller returns a context whose writes send only fences that caller has confirmed.
-func WithCaller(ctx context.Context, caller Caller) context.Context {
-	return context.WithValue(ctx, callerKey{}, caller)
 }
 
 // PrefetchFence caches a recent fence of shard. A batch with a Caller calls it for all its
@@ -70,8 +66,8 @@ func encodeFenceRequest(bucket string) [][]byte {
 	return (&protocol.WriteRequest{Bucket: bucket}).Encode()
 }
 
-// HasCaller reports whether ctx is from WithCaller.
-func HasCaller(ctx context.Context) bool { return ctx.Value(callerKey{}) != nil }
+// HasCaller reports whether the writes of ctx have a WriteOptions.Caller.
+func HasCaller(ctx context.Context) bool { return GetWriteOptions(ctx).Caller != nil }
 
 // fenceSample is a fence that was given out between requestedAt and receivedAt. Its age counts from
 // requestedAt, because a paused process receives a response long after it was sent.

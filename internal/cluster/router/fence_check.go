@@ -8,34 +8,32 @@ import (
 	"stripeseal/internal/transport/protocol"
 )
 
-type (
-	fenceCheckKey struct{}
-	barrierKey    struct{}
-)
-
 // WithFenceCheck returns a context whose writes call check after they have received a fence, and before
 // they send it. An error of check ends the write without effect. Whoever invalidates what check
 // reads, and then writes to the same key, thus knows that the write is applied by then or never.
 // The checks of ctx still apply.
 func WithFenceCheck(ctx context.Context, check func() error) context.Context {
-	return context.WithValue(ctx, fenceCheckKey{}, func() error {
-		if err := runFenceCheck(ctx); err != nil {
-			return err
+	outer := GetWriteOptions(ctx)
+	return ChangeWriteOptions(ctx, func(options *WriteOptions) {
+		options.checkFence = func() error {
+			if err := outer.runFenceCheck(); err != nil {
+				return err
+			}
+			return check()
 		}
-		return check()
 	})
 }
 
 // WithTargetCheck is WithFenceCheck for a check that reads the keys of the write. A fence does not guard against the writes
 // that were accepted before it, so check runs only once those are applied.
 func WithTargetCheck(ctx context.Context, check func() error) context.Context {
-	return WithFenceCheck(context.WithValue(ctx, barrierKey{}, true), check)
+	return WithFenceCheck(ChangeWriteOptions(ctx, func(options *WriteOptions) { options.needsBarrier = true }), check)
 }
 
 // waitForBarrier follows the receipt of a fence of term. It returns false if the write needs a barrier, and node does not lead in term.
 func (w *writeState) waitForBarrier(node *clustermap.Node, term uint64) (bool, error) {
 	// The pieces of a large object are not its target.
-	if w.ctx.Value(barrierKey{}) == nil || tile.IsInternalBucket(w.write.Bucket) {
+	if !w.options.needsBarrier || tile.IsInternalBucket(w.write.Bucket) {
 		return true, nil
 	}
 	clock, err := w.fetchFence(node, [][]byte{protocol.Timing{IsBarrier: true}.Append(nil)})
@@ -45,9 +43,9 @@ func (w *writeState) waitForBarrier(node *clustermap.Node, term uint64) (bool, e
 	return clock.term == term, err
 }
 
-func runFenceCheck(ctx context.Context) error {
-	if check, hasCheck := ctx.Value(fenceCheckKey{}).(func() error); hasCheck {
-		return check()
+func (o WriteOptions) runFenceCheck() error {
+	if o.checkFence == nil {
+		return nil
 	}
-	return nil
+	return o.checkFence()
 }

@@ -3,20 +3,15 @@ package router
 import (
 	"time"
 
+	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 )
 
 const (
-	// ClockDriftDivisor bounds the rates of two monotonic clocks: they differ by at most one part in it.
-	ClockDriftDivisor = 1000
-	maxClockAge       = 10 * time.Second
+	maxClockAge = 10 * time.Second
 	// The round trip of a reading makes a late write's deadline earlier. Above maxClockError, it takes up to maxClockReadCount.
 	maxClockError     = 20 * time.Millisecond
 	maxClockReadCount = 3
-	maxClockGainCount = 32
-	// Linux slews a clock by at most 10%. A gain above one part in maxClockGainDivisor is a local pause, which
-	// must not cause the refusal of the requests that follow it.
-	maxClockGainDivisor = 8
 )
 
 // leaderClock is a reading of the monotonic clock of a term's leader, taken between requestedAt and receivedAt.
@@ -27,7 +22,7 @@ type leaderClock struct {
 
 // convertTime returns the bounds of a local time on the leader's clock.
 func (c leaderClock) convertTime(local time.Duration) (earliest, latest time.Duration) {
-	drift := (local - c.receivedAt).Abs() / ClockDriftDivisor
+	drift := (local - c.receivedAt).Abs() / clock.DriftDivisor
 	return c.reading + local - c.receivedAt - drift, c.reading + local - c.requestedAt + drift
 }
 
@@ -44,40 +39,6 @@ func (c *leaderClock) update(other leaderClock) {
 	if other.term > c.term || other.term == c.term && isBetter {
 		*c = other
 	}
-}
-
-// clockGainSample is a reading on which the leader's clock had gained by detectedAt.
-type clockGainSample struct {
-	leaderClock
-	detectedAt time.Duration
-}
-
-// clockGains is the evidence, oldest first, that a leader's clock has run fast, or the local one slow.
-type clockGains []clockGainSample
-
-func (g *clockGains) compareReadings(earlier, later leaderClock) {
-	if _, latest := earlier.convertTime(later.receivedAt); earlier.term != later.term || later.reading <= latest {
-		return
-	}
-	if len(*g) > 0 && (*g)[0].term != later.term {
-		*g = nil
-	}
-	if len(*g) == maxClockGainCount {
-		(*g)[1].leaderClock, *g = (*g)[0].leaderClock, (*g)[1:]
-	}
-	*g = append(*g, clockGainSample{earlier, later.receivedAt})
-}
-
-// convertDeadline returns the earliest time on the leader's clock, whenever it has made its gains.
-func (g clockGains) convertDeadline(current leaderClock, deadline time.Duration) time.Duration {
-	converted, _ := current.convertTime(deadline)
-	lowerLimit := converted - (current.receivedAt-deadline)/maxClockGainDivisor
-	for _, outrun := range g {
-		if earliest, _ := outrun.convertTime(deadline); outrun.term == current.term && outrun.detectedAt >= deadline {
-			converted = min(converted, max(earliest, lowerLimit))
-		}
-	}
-	return converted
 }
 
 // readLeaderClock returns a reading for a fence of term that the write has already received. The

@@ -17,11 +17,11 @@ type mapHistory interface {
 // GetMapFence returns the fence for a change of the cluster map: a version that was committed while the caller of ctx still waited.
 // That is version, which has been read before this call, unless the request may have been delayed.
 func (r *Router) GetMapFence(ctx context.Context, version uint64, timeout time.Duration) (uint64, error) {
-	if current := getTicketRequest(ctx); current != nil {
+	if current := GetWriteOptions(ctx).Ticket; current != nil {
 		return max(current.MapVersion, protocol.FirstMapVersion), ctx.Err()
 	}
-	caller, isRemote := ctx.Value(callerKey{}).(Caller)
-	if !isRemote {
+	caller := GetWriteOptions(ctx).Caller
+	if caller == nil {
 		return version, ctx.Err()
 	}
 	timing, readAt := caller.GetTiming(), r.scheduler.Now()

@@ -61,6 +61,8 @@ type Router struct {
 	uploadBacklog atomic.Int64
 	// longDelayCount is the calls of WaitForSlowSigner that exceed longSignatureDelay.
 	longDelayCount atomic.Int32
+	// invocationNumber is the last argument of protocol.RequestID.SetInvocationID.
+	invocationNumber atomic.Uint32
 	// leaderWatches maps a clustermap.ShardID to a *leaderWatch.
 	leaderWatches sync.Map
 
@@ -81,7 +83,6 @@ type shardState struct {
 	isLeaderConfirmed bool
 	fences            fenceCache
 	clock             leaderClock
-	clockGains        clockGains
 	// relay is the follower that has last reached leader for this router, or 0.
 	relay        clustermap.NodeID
 	outageUntil  time.Duration

@@ -19,8 +19,8 @@ const (
 // WaitForSlowSigner delays the refusal of an old signature until its signer's clock, if that is slow, has passed the
 // changes before the request's arrival. The retry then succeeds. The wait ends if the caller of ctx leaves.
 func (r *Router) WaitForSlowSigner(ctx context.Context) {
-	caller, isRemote := ctx.Value(callerKey{}).(Caller)
-	if !isRemote {
+	caller := GetWriteOptions(ctx).Caller
+	if caller == nil {
 		return
 	}
 	timing := caller.GetTiming()
@@ -39,23 +39,4 @@ func (r *Router) WaitForSlowSigner(ctx context.Context) {
 		}
 		r.scheduler.NewSignal().Wait(ctx, min(callerPollInterval, end-r.scheduler.Now()))
 	}
-}
-
-// GetSignature describes the header signature of the request of ctx. isOld means that the request may be a late copy, as from
-// a proxy that resends writes. All results are zero for a request without such a signature, or with a ticket.
-func GetSignature(ctx context.Context) (hash uint32, signedAt time.Time, isOld bool) {
-	caller, isRemote := ctx.Value(callerKey{}).(Caller)
-	if !isRemote || HasTicket(ctx) || caller.GetTiming().SignedAt == 0 {
-		return 0, time.Time{}, false
-	}
-	timing := caller.GetTiming()
-	return timing.SignatureHash, time.Unix(timing.SignedAt, 0), timing.SignatureAge > protocol.MaxFreshSignatureAge
-}
-
-// IsCopyDetectable reports whether a leader can tell that the request of ctx is a second copy. Its answer then takes
-// precedence over a condition that the first copy may have made fail.
-func IsCopyDetectable(ctx context.Context) bool {
-	_, signedAt, isOld := GetSignature(ctx)
-	caller, isRemote := ctx.Value(callerKey{}).(Caller)
-	return isOld || isRemote && !signedAt.IsZero() && caller.GetTiming().HasNonce
 }

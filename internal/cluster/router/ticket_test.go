@@ -19,7 +19,7 @@ func (c *testCluster) issueTicket(t *testing.T) Ticket {
 }
 
 func (c *testCluster) sendWithTicket(t *testing.T, current TicketRequest, method rpc.Method) error {
-	ctx := WithTicketRequest(t.Context(), func() *TicketRequest { return &current })
+	ctx := WithTicket(t.Context(), &current)
 	write := Write{Shard: 1, Method: method, Timeout: DefaultTimeout, Encode: encodeDelete}
 	_, err := c.router.WriteMutations(ctx, write, []protocol.Mutation{{Kind: protocol.MutationDelete, Key: "key"}})
 	return err

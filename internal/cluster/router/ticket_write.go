@@ -34,27 +34,9 @@ type TicketRequest struct {
 	IsResolving bool
 }
 
-type ticketRequestKey struct{}
-
-// WithTicketRequest returns a context for WriteMutations and GetMapFence. getRequest returns nil while there is no ticket.
-func WithTicketRequest(ctx context.Context, getRequest func() *TicketRequest) context.Context {
-	return context.WithValue(ctx, ticketRequestKey{}, getRequest)
-}
-
-// getTicketRequest returns nil if the request of ctx has no ticket.
-func getTicketRequest(ctx context.Context) *TicketRequest {
-	if getRequest, hasGetter := ctx.Value(ticketRequestKey{}).(func() *TicketRequest); hasGetter {
-		return getRequest()
-	}
-	return nil
-}
-
-// HasTicket reports whether the request of ctx has a ticket.
-func HasTicket(ctx context.Context) bool { return getTicketRequest(ctx) != nil }
-
 // FindTicketShard returns the shard that had the keys of current when the ticket of ctx was issued, or else current.
 func (r *Router) FindTicketShard(ctx context.Context, current clustermap.ShardID) clustermap.ShardID {
-	request, clusterMap := getTicketRequest(ctx), r.maps.GetMap()
+	request, clusterMap := GetWriteOptions(ctx).Ticket, r.maps.GetMap()
 	if request == nil || clusterMap.GetShard(current) == nil {
 		return current
 	}
@@ -89,7 +71,7 @@ func (t *TicketRequest) deriveRequestID(write Write, mutations []protocol.Mutati
 // WriteMutations is Write for a protocol.WriteRequest of mutations. It follows the TicketRequest of ctx, if there is one.
 func (r *Router) WriteMutations(ctx context.Context, write Write, mutations []protocol.Mutation) (*wire.Reader, error) {
 	// The pieces of a large object have new keys in each request.
-	if current := getTicketRequest(ctx); current != nil && !tile.IsInternalBucket(write.Bucket) {
+	if current := GetWriteOptions(ctx).Ticket; current != nil && !tile.IsInternalBucket(write.Bucket) {
 		return r.writeWithTicket(ctx, current, write, mutations)
 	}
 	return r.Write(ctx, write)

@@ -64,11 +64,16 @@ type Write struct {
 func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 	state := writeState{request: r.newRequest(ctx, write.Shard, write.Timeout), write: write, id: NewRequestID(r.scheduler)}
 	state.calledAt = state.startedAt
-	state.caller, _ = ctx.Value(callerKey{}).(Caller)
-	if state.caller != nil {
-		state.calledAt, state.isOrdered = state.caller.GetTiming().StartedAt, write.Size < largeWriteSize
-		if timing := state.caller.GetTiming(); timing.SignedAt != 0 {
-			state.id.SetCallHash(timing.SignatureHash)
+	state.options = GetWriteOptions(ctx)
+	if caller := state.options.Caller; caller != nil {
+		timing := caller.GetTiming()
+		state.calledAt, state.isOrdered = timing.StartedAt, write.Size < largeWriteSize
+		if timing.SignedAt != 0 {
+			state.id.SetCallHash(timing.SignatureHash ^ uint32(state.options.Step))
+		}
+		if state.invocationID = state.options.GetInvocationID(); state.invocationID.IsSet() {
+			r.invocationNumber.CompareAndSwap(0, uint32(r.scheduler.Random()))
+			state.id.SetInvocationID(state.invocationID, r.invocationNumber.Add(1))
 		}
 		if write.MutationCount == 1 && !write.hasTicket {
 			state.watched = r.watchLeader(write.Shard)
@@ -111,9 +116,9 @@ type writeState struct {
 	// rejectionCount counts the refusals that rule out another attempt with fence.
 	rejectionCount int
 	fenceCount     int
-	// caller is nil if the write's caller is in this process.
-	caller   Caller
-	calledAt time.Duration
+	options        WriteOptions
+	calledAt       time.Duration
+	invocationID   protocol.InvocationID
 	// timing is sent with fence.
 	timing protocol.Timing
 	// minFence is the fence that the last refusal gave.
@@ -178,7 +183,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 			} else if !isReadable {
 				continue
 			}
-			if err := runFenceCheck(w.ctx); err != nil {
+			if err := w.options.runFenceCheck(); err != nil {
 				return nil, err
 			}
 			// The order matters: any write that the caller starts after giving up is after the fence.
@@ -258,7 +263,7 @@ func (w *writeState) hasTiming() bool {
 }
 
 func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
-	if w.caller == nil {
+	if w.options.Caller == nil {
 		return fences.getLatest()
 	}
 	// The caller has confirmed the current fence. It is kept even for a new leader, whose rejection
@@ -270,17 +275,17 @@ func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
 	if w.fence.Term != 0 && w.fence.requestedAt >= earliest && w.rejectionCount <= maxRejectionCount {
 		return w.fence
 	}
-	return fences.choose(w.minFence, earliest, w.caller.GetLastContact())
+	return fences.choose(w.minFence, earliest, w.options.Caller.GetLastContact())
 }
 
 // confirmCaller returns a time at which the caller was waiting: one after since, if there is evidence of that.
 func (w *writeState) confirmCaller(since time.Duration) (waitingAt time.Duration, _ error) {
-	if w.caller == nil {
+	if w.options.Caller == nil {
 		now := w.router.scheduler.Now()
 		return now, w.ctx.Err()
 	}
-	deadline := w.caller.GetTiming().Deadline
-	openAt, err := w.caller.Confirm(min(since, deadline), max(w.getRemainingTime(), w.timeout/2))
+	deadline := w.options.Caller.GetTiming().Deadline
+	openAt, err := w.options.Caller.Confirm(min(since, deadline), max(w.getRemainingTime(), w.timeout/2))
 	if err != nil {
 		return 0, protocol.NewError(protocol.StatusOverloaded, "the write is abandoned: %v", err)
 	}
@@ -293,12 +298,14 @@ func (w *writeState) setTiming(node *clustermap.Node, fence fenceSample, waiting
 		return true, nil
 	}
 	var timing protocol.Timing
-	if w.caller != nil {
-		known := w.caller.GetTiming()
+	if w.options.Caller != nil {
+		known := w.options.Caller.GetTiming()
 		timing = protocol.Timing{SignatureAge: known.SignatureAge, SignedAt: known.SignedAt, CallID: known.CallID, HasNonce: known.HasNonce, IsLate: waitingAt <= fence.receivedAt}
 		timing.MayHaveWaited = known.StartedAt-known.Deadline > protocol.MaxReadDelay
+		timing.HasLevel3, timing.InvocationID, timing.IsRetry = w.router.maps.GetMap().HasLevel(clustermap.Level3), w.invocationID, known.IsRetry
+		timing.HasNonce = w.invocationID.IsSet() || known.HasNonce && timing.HasLevel3
 	}
-	timing.ModificationLimit = GetModificationLimit(w.ctx)
+	timing.ModificationLimit = w.options.ModificationLimit
 	clock, err := w.readLeaderClock(node, fence.Term, timing.MayBeAbandoned())
 	if err != nil || clock.term != fence.Term {
 		if clock.term != 0 {
@@ -312,11 +319,6 @@ func (w *writeState) setTiming(node *clustermap.Node, fence fenceSample, waiting
 		earliestStart, _ := clock.convertTime(w.calledAt)
 		timing.SignedAfter = earliestStart - timing.SignatureAge
 	}
-	if timing.IsLate {
-		w.router.mutex.Lock()
-		timing.Deadline = w.shard.clockGains.convertDeadline(clock, waitingAt)
-		w.router.mutex.Unlock()
-	}
 	w.timing = timing
 	return true, nil
 }
@@ -326,10 +328,12 @@ func (w *writeState) appendTiming(body [][]byte) [][]byte {
 	if !w.hasTiming() {
 		return body
 	}
-	w.timing.Age = w.router.scheduler.Now() - w.calledAt
-	if w.isAmbiguous && !w.write.hasTicket {
-		w.timing.FenceAge = w.router.scheduler.Now() - w.fence.receivedAt
+	calledAt := w.calledAt
+	// A fast local clock would date this call before the deadline of one that was abandoned earlier.
+	if w.router.Clock != nil && w.router.scheduler.Now()-calledAt > maxClockError {
+		calledAt = w.router.Clock.ConfirmTime(calledAt, calledAt+maxClockError)
 	}
+	w.timing.Age = w.router.scheduler.Now() - calledAt
 	return append(slices.Clip(body), w.timing.Append(make([]byte, 0, 56)))
 }
 
@@ -351,7 +355,6 @@ func (w *writeState) fetchFence(node *clustermap.Node, trailer [][]byte) (leader
 		clock := leaderClock{result.Fence.Term, time.Duration(response.ModifiedAt), requestedAt, w.router.scheduler.Now()}
 		w.router.mutex.Lock()
 		defer w.router.mutex.Unlock()
-		w.shard.clockGains.compareReadings(w.shard.clock, clock)
 		w.shard.clock.update(clock)
 		return clock, nil
 	}

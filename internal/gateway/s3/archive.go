@@ -52,6 +52,7 @@ type extraction struct {
 	upload      errgroup.Group
 	storedCount int
 	storedSize  int
+	lastStep    uint64
 	// memberErrors is used only with a ticket. The upload then continues after a failed tile.
 	memberErrors []memberError
 	// largeEntryRefusal is also given to the later large entries, which would each wait for their own timeout.
@@ -234,7 +235,7 @@ func (e *extraction) storeTiles(batch []client.Tile) error {
 	if err := e.request.getCredentialAccess().checkValidity(); err != nil {
 		return err
 	}
-	results := e.request.server.store.Upload(e.request.connection.ctx, e.request.bucket, batch)
+	results := e.request.server.store.Upload(e.startStep(batch), e.request.bucket, batch)
 	e.request.recordTiles(audit.ActionWrite, len(batch), func(index int) (string, error) { return batch[index].Key, results[index].Err })
 	var failure error
 	for index, result := range results {

@@ -40,7 +40,7 @@ func (e *extraction) storeLargeEntry(target client.Tile, size int, content io.Re
 	}
 	r := e.request
 	source := client.Object{Key: target.Key, Content: largeEntry{r, content}, ExpectedSize: size, Attributes: target.Attributes}
-	info, err := r.server.store.PutObject(r.connection.ctx, r.bucket, r.authorizeObject(source))
+	info, err := r.server.store.PutObject(e.startStep(nil), r.bucket, r.authorizeObject(source))
 	r.recordLargeObject(audit.ActionWrite, target.Key, err)
 	switch {
 	case err == nil:

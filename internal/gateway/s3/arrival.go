@@ -4,11 +4,11 @@ import (
 	"errors"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
 )
 
 // minCallerTimeout is how long a caller counts as waiting after the head of its request has arrived, unless its
@@ -24,7 +24,9 @@ type arrival struct {
 	signatureHash uint32
 	signedAt      int64
 	// hasNonce is protocol.Timing.HasNonce.
-	hasNonce bool
+	hasNonce     bool
+	invocationID protocol.InvocationID
+	isRetry      bool
 }
 
 // getEarliestArrival bounds the arrival of input that a waiting reader was offered at receivedAt.
@@ -102,20 +104,11 @@ func convertToWallTime(scheduler sched.Scheduler, monotonicTime time.Duration) t
 	}
 }
 
-// noteSingleChanges precedes the writes of a request that changes each key at most once. The AWS SDKs send a random ID
-// with each call and number its attempts, so a request that repeats both is a copy, however fresh its signature is.
-func (r *request) noteSingleChanges() {
-	if invocationID, current := r.Headers.Get("amz-sdk-invocation-id"), &r.connection.arrival; invocationID != "" && current.signedAt != 0 {
-		current.signatureHash ^= uint32(xxh3.HashString(invocationID + r.Headers.Get("amz-sdk-request")))
-		current.hasNonce = true
-	}
-}
-
 // GetTiming implements router.Caller.
 func (c *callerStream) GetTiming() router.CallerTiming {
 	return router.CallerTiming{
 		StartedAt: c.arrival.readAt, Deadline: c.arrival.earliest + minCallerTimeout,
 		SignatureAge: c.arrival.signatureAge, SignedAt: c.arrival.signedAt, SignatureHash: c.arrival.signatureHash, HasNonce: c.arrival.hasNonce,
-		CallID: c.socket.callID,
+		CallID: c.socket.callID, InvocationID: c.arrival.invocationID, IsRetry: c.arrival.isRetry,
 	}
 }

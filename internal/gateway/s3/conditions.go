@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -106,7 +107,10 @@ func (r *request) checkIfMatch(key, text string) (client.Condition, error) {
 		return client.Condition{}, errPreconditionFailed
 	}
 	info, err := r.server.store.Head(r.connection.ctx, r.bucket, key)
-	if err == nil && !matchesETag(text, &info) && (info.MD5 == digest || !router.IsCopyDetectable(r.connection.ctx)) {
+	switch isLeftToShard := router.GetWriteOptions(r.connection.ctx).IsCopyDetectable(); {
+	case errors.Is(err, client.ErrNotFound) && isLeftToShard:
+		err = nil
+	case err == nil && !matchesETag(text, &info) && (info.MD5 == digest || !isLeftToShard):
 		err = errPreconditionFailed
 	}
 	return client.Condition{IfMD5: &digest}, err

@@ -58,8 +58,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		result.Conn, result.socket.records = tls.Server(&result.socket, l.server.config.TLS), &recordTracker{}
 	}
 	withOrigin := protocol.WithReadOrigin(context.Background(), &result.readOrigin)
-	withTicket := router.WithTicketRequest(withOrigin, result.request.getTicket)
-	result.ctx = router.WithCaller(protocol.WithCreateOnly(withTicket, result.request.scope.IsCreateOnly), &result.callerStream)
+	result.ctx = router.WithWriteOptions(withOrigin, &result.writeOptions)
 	result.request = request{server: l.server, connection: result}
 	result.handleResult = result.finishRead
 	l.server.openConnections.Store(result, nil)
@@ -75,6 +74,8 @@ type connection struct {
 	deferredResponse
 	// readOrigin has the credential of the current request, which is charged for its reads and memory.
 	readOrigin protocol.ReadOrigin
+	// writeOptions is that of the current request, if it is a write.
+	writeOptions router.WriteOptions
 	// ctx is passed to client calls. It stops a write whose caller has closed the socket.
 	ctx      context.Context
 	verifier sigv4.Verifier

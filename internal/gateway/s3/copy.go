@@ -10,7 +10,6 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
-	"stripeseal/internal/transport/protocol"
 )
 
 // maxReplaceAttempts limits the retries of a metadata update that races with overwrites.
@@ -78,8 +77,9 @@ func (r *request) copyTile(header string, target client.Tile) error {
 	default:
 		err = newBadRequest("InvalidRequest", "a copy onto the same key needs x-amz-metadata-directive: REPLACE")
 	}
-	if errors.Is(err, errPreconditionFailed) && router.IsCopyDetectable(r.connection.ctx) {
-		err = r.qualifyFailedCopy(source)
+	isStateError := errors.Is(err, errPreconditionFailed) || errors.Is(err, client.ErrNotFound)
+	if isStateError && router.GetWriteOptions(r.connection.ctx).IsCopyDetectable() {
+		info, err = r.findEarlierCopy(source, err)
 	}
 	if err != nil {
 		return err
@@ -90,23 +90,6 @@ func (r *request) copyTile(header string, target client.Tile) error {
 		LastModified string
 		digestElements
 	}{LastModified: formatXMLTime(info.ModifiedAt), digestElements: newDigestElements(&info)})
-}
-
-// qualifyFailedCopy returns errPreconditionFailed, or an unknown outcome if the same request has already changed its key.
-func (r *request) qualifyFailedCopy(source copySource) error {
-	// A change of attributes is logged without an MD5.
-	var stored client.Info
-	var err error
-	if source.bucket != r.bucket || source.key != r.key {
-		stored, err = r.server.store.Head(r.connection.ctx, r.bucket, r.key)
-	}
-	if err == nil {
-		_, err = r.server.store.Put(r.connection.ctx, r.bucket, client.Tile{Key: r.key, MD5: &stored.MD5, Condition: client.Condition{IfMD5: &protocol.CopyProbeMD5}})
-	}
-	if err == nil || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrConditionFailed) {
-		return errPreconditionFailed
-	}
-	return err
 }
 
 // loadSource checks the source's conditions. The returned Info has the checksum of the copy. A large
@@ -160,7 +143,9 @@ func (r *request) copyData(source copySource, target client.Tile, isReplace bool
 // replaceAttributes rewrites only the index entry. The update is conditional on the MD5, because
 // it keeps the checksum of the content that it has read, and on the source's date.
 func (r *request) replaceAttributes(source copySource, target client.Tile) (client.Info, error) {
-	ctx := router.WithModificationLimit(r.connection.ctx, source.conditions.getModificationLimit())
+	ctx := router.ChangeWriteOptions(r.connection.ctx, func(options *router.WriteOptions) {
+		options.ModificationLimit = source.conditions.getModificationLimit()
+	})
 	for range maxReplaceAttempts {
 		_, info, err := r.loadSource(source, false)
 		if err != nil {

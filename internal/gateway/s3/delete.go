@@ -6,6 +6,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/monitoring/audit"
 )
 
@@ -18,7 +19,6 @@ const (
 
 // deleteTile serves DeleteObject.
 func (r *request) deleteTile() error {
-	r.noteSingleChanges()
 	condition, err := r.parseWriteCondition()
 	if err != nil {
 		return err
@@ -71,9 +71,6 @@ func (r *request) deleteTiles() error {
 		Deleted []deleteOutcome
 		Errors  []deleteOutcome `xml:"Error"`
 	}
-	if hasDistinctKeys(document.Entries) {
-		r.noteSingleChanges()
-	}
 	failures := r.deleteEntries(document.Entries)
 	r.audit.hasRecordedTiles = true
 	r.recordTiles(audit.ActionDelete, len(failures), func(index int) (string, error) { return document.Entries[index].Key, failures[index] })
@@ -94,14 +91,6 @@ func (r *request) deleteTiles() error {
 	return writeXML(r.exchange, response)
 }
 
-func hasDistinctKeys(entries []deleteEntry) bool {
-	keys := make(map[string]bool, len(entries))
-	for _, entry := range entries {
-		keys[entry.Key] = true
-	}
-	return len(keys) == len(entries)
-}
-
 // deleteEntries returns the error of each entry. The unconditional entries form one batch.
 func (r *request) deleteEntries(entries []deleteEntry) []error {
 	failures := make([]error, len(entries))
@@ -113,7 +102,7 @@ func (r *request) deleteEntries(entries []deleteEntry) []error {
 		case err != nil:
 			failures[index] = err
 		case condition.IfMD5 != nil:
-			failures[index] = r.server.store.DeleteIf(r.connection.ctx, r.bucket, entry.Key, condition)
+			failures[index] = r.server.store.DeleteIf(router.WithStep(r.connection.ctx, maxDeleteCount+uint64(index)), r.bucket, entry.Key, condition)
 		default:
 			keys, indexes = append(keys, entry.Key), append(indexes, index)
 		}

@@ -254,3 +254,7 @@ func (f *fakeStore) SetBucketCORS(_ context.Context, name, document string) erro
 		return f.checkBucket(name)
 	})
 }
+
+func (*fakeStore) FindEarlierAttempt(context.Context, string, string, [md5.Size]byte) (time.Time, error) {
+	return time.Time{}, nil
+}

@@ -221,17 +221,22 @@ func (r *request) completeUpload() error {
 	if errors.Is(err, client.ErrNoSuchUpload) {
 		info, err = r.findCompletedUpload(document.Parts, expected, r.keepsEqualObject())
 	}
+	if errors.Is(err, client.ErrNoSuchUpload) {
+		info, err = r.findEarlierCompletion(document.Parts)
+	}
 	if err != nil {
 		return err
 	}
 	r.setExpirationHeader(info.ModifiedAt)
+	digests := newDigestElements(&info)
+	digests.ETag = string(appendETag(nil, &info.MD5, len(document.Parts))) // findEarlierCompletion knows no manifest.
 	return writeXML(r.exchange, struct {
 		XMLName  xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`
 		Location string
 		Bucket   string
 		Key      keyText
 		digestElements
-	}{Location: r.formatURL(), Bucket: r.bucket, Key: newKeyText(r.key), digestElements: newDigestElements(&info)})
+	}{Location: r.formatURL(), Bucket: r.bucket, Key: newKeyText(r.key), digestElements: digests})
 }
 
 // formatURL returns the URL of the request without its query.
@@ -313,15 +318,21 @@ func (r *request) keepsEqualObject() bool {
 
 // hasParts reports whether the content of an object is exactly parts.
 func hasParts(info *client.Info, parts []completedPart) bool {
+	digest, isValid := combineETags(parts)
+	return isValid && digest == info.MD5
+}
+
+// combineETags returns the MD5 of an object that consists of parts.
+func combineETags(parts []completedPart) (_ [md5.Size]byte, isValid bool) {
 	var digests []byte
 	for _, part := range parts {
 		digest, _, isValid := parseETag(part.ETag)
 		if !isValid {
-			return false
+			return digest, false
 		}
 		digests = append(digests, digest[:]...)
 	}
-	return md5.Sum(digests) == info.MD5
+	return md5.Sum(digests), true
 }
 
 // abortUpload serves AbortMultipartUpload.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/md5"
 	"fmt"
+	"maps"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -21,14 +22,20 @@ type resendingStore struct {
 	*fakeStore
 	signatureHash     atomic.Uint32
 	modificationLimit atomic.Int64
+	invocationID      atomic.Value
 }
 
 func (s *resendingStore) Put(ctx context.Context, bucket string, source client.Tile) (client.Info, error) {
-	hash, _, _ := router.GetSignature(ctx)
-	if s.signatureHash.Store(hash); router.IsCopyDetectable(ctx) {
+	s.invocationID.Store(router.GetWriteOptions(ctx).GetInvocationID())
+	hash, _ := router.GetWriteOptions(ctx).GetSignature()
+	if s.signatureHash.Store(hash); router.GetWriteOptions(ctx).IsCopyDetectable() {
 		return client.Info{}, client.ErrUnknownOutcome
 	}
 	return s.fakeStore.Put(ctx, bucket, source)
+}
+
+func (*resendingStore) FindEarlierAttempt(context.Context, string, string, [md5.Size]byte) (time.Time, error) {
+	return time.Time{}, client.ErrUnknownOutcome
 }
 
 func (s *resendingStore) Delete(ctx context.Context, bucket, key string) error {
@@ -36,14 +43,14 @@ func (s *resendingStore) Delete(ctx context.Context, bucket, key string) error {
 }
 
 func (s *resendingStore) DeleteIf(ctx context.Context, bucket, key string, condition client.Condition) error {
-	if router.IsCopyDetectable(ctx) {
+	if router.GetWriteOptions(ctx).IsCopyDetectable() {
 		return client.ErrUnknownOutcome
 	}
 	return s.fakeStore.DeleteIf(ctx, bucket, key, condition)
 }
 
 func (s *resendingStore) SetAttributes(ctx context.Context, bucket, key string, attributes client.Attributes, condition client.Condition) (client.Info, error) {
-	s.modificationLimit.Store(router.GetModificationLimit(ctx))
+	s.modificationLimit.Store(router.GetWriteOptions(ctx).ModificationLimit)
 	return s.fakeStore.SetAttributes(ctx, bucket, key, attributes, condition)
 }
 
@@ -91,4 +98,37 @@ func TestSelfCopyCommitsWithItsSourceDate(t *testing.T) {
 	gateway.checkRequest("200", adminKey, "PUT", "/tiles/k", "", "x-amz-copy-source: tiles/k",
 		"x-amz-copy-source-if-unmodified-since: "+date.Format(http.TimeFormat), "x-amz-metadata-directive: REPLACE")
 	checkEqual(t, "modification limit", store.modificationLimit.Load(), date.UnixMilli()+999)
+}
+
+func TestInvocationIDDependsOnTheCredentialAndTheRequest(t *testing.T) {
+	const otherKey = "other-admin"
+	gateway, store := startResendingGateway(t)
+	withOther := *store.GetMap()
+	withOther.Credentials = maps.Clone(withOther.Credentials)
+	withOther.Credentials[otherKey] = withOther.Credentials[adminKey]
+	store.clusterMap.Store(&withOther)
+	getID := func(accessKey, path string, headers ...string) any {
+		gateway.checkRequest("500 InternalError", accessKey, "PUT", path, "", headers...)
+		return store.invocationID.Load()
+	}
+	first := getID(adminKey, "/tiles/k", invocationHeader, "amz-sdk-request: attempt=1")
+	checkEqual(t, "ID of a retry", getID(adminKey, "/tiles/k", invocationHeader, "amz-sdk-request: attempt=2"), first)
+	for name, other := range map[string]any{
+		"credential": getID(otherKey, "/tiles/k", invocationHeader),
+		"key":        getID(adminKey, "/tiles/l", invocationHeader),
+		"metadata":   getID(adminKey, "/tiles/k", invocationHeader, "x-amz-meta-a: b"),
+		"call":       getID(adminKey, "/tiles/k", "amz-sdk-invocation-id: b"),
+	} {
+		checkEqual(t, "another "+name+" has the same ID", other == first, false)
+	}
+}
+
+func TestEqualSignatureIsACopyOnlyBehindAProxy(t *testing.T) {
+	gateway, _ := startResendingGateway(t)
+	gateway.checkRequest("200", adminKey, "PUT", "/tiles/k", "")
+	for _, header := range []string{"via: 1.1 proxy", "x-forwarded-for: 192.0.2.1"} {
+		gateway.checkRequest("500 InternalError", adminKey, "PUT", "/tiles/k", "", header)
+	}
+	head := strings.Replace(gateway.formatHead(adminKey, "PUT", "/tiles/k", "content-length: 0"), "HTTP/1.1", "HTTP/1.0", 1)
+	checkEqual(t, "HTTP/1.0 is left to the shard", strings.Contains(gateway.sendText(head).body, "InternalError"), true)
 }

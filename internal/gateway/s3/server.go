@@ -8,6 +8,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -66,6 +67,7 @@ type Store interface {
 	SetBucketLifecycle(ctx context.Context, name string, rules []client.LifecycleRule) error
 	SetBucketCORS(ctx context.Context, name, document string) error
 	GetMaxTileSize() int
+	FindEarlierAttempt(ctx context.Context, bucket, key string, digest [md5.Size]byte) (time.Time, error)
 	PreparePuts(ctx context.Context, bucket string, keys []string)
 	IssueWriteTicket(ctx context.Context, callID, bucket string, keys []string) (string, error)
 }
@@ -291,7 +293,8 @@ func (r *request) admit() error {
 	for _, step := range [...]func(*request) error{
 		(*request).checkPutLimit, (*request).authenticate, (*request).noteSignatureAge,
 		(*request).admitConnection,
-		(*request).checkHeaders, (*request).route, (*request).authorize, (*request).parseTicket, (*request).prepareBody,
+		(*request).checkHeaders, (*request).route, (*request).authorize, (*request).parseTicket,
+		(*request).identifyWrite, (*request).prepareBody,
 	} {
 		if err := step(r); err != nil {
 			return err

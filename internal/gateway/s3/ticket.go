@@ -70,8 +70,6 @@ func (r *request) parseTicket() error {
 	return nil
 }
 
-func (r *request) getTicket() *router.TicketRequest { return r.ticket }
-
 // memberError is the failure of one member of a tar upload with a ticket. Index counts regular files.
 type memberError struct {
 	Index int

@@ -79,7 +79,6 @@ func (r *request) getTileLimit() int64 { return int64(r.server.store.GetMaxTileS
 // putTile serves PutObject and CopyObject.
 func (r *request) putTile() (err error) {
 	defer func() { r.discardRefusedBody(err) }()
-	r.noteSingleChanges()
 	tile := client.Tile{Key: r.key}
 	if tile.Condition, err = r.parseWriteCondition(); err != nil {
 		return err

@@ -7,9 +7,9 @@ import (
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
@@ -20,7 +20,7 @@ type PrefixQuery struct {
 	Start tile.RoutingKey
 	// Keys is the keys of puts as sorted catalog keys.
 	Keys []tile.RoutingKey
-	// MinAge is the BoundAge that the sender needs.
+	// MinAge is the PrefixReport.Age that the sender needs.
 	MinAge time.Duration
 }
 
@@ -32,25 +32,24 @@ func (q *PrefixQuery) Decode(reader *wire.Reader) {
 	}
 }
 
-// PrefixReport is the results of FindPrefixDelete in one shard as ages, and the end of its range.
+// PrefixReport is the result of FindPrefixDelete in one shard as an age, and the end of its range.
 type PrefixReport struct {
-	// DeleteAge ignores the deletes that the log has lost. If it has none, that is the age of sequencer.Never.
-	DeleteAge, BoundAge time.Duration
-	End                 tile.RoutingKey
+	Age time.Duration
+	End tile.RoutingKey
 }
 
-// Encode returns the response's slices.
+// Encode returns the response's slices. Version 2.1 reads two ages.
 func (r *PrefixReport) Encode() [][]byte {
-	return [][]byte{wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(nil, uint64(r.DeleteAge)), uint64(r.BoundAge)), r.End)}
+	return [][]byte{wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(nil, r.Age), r.Age), r.End)}
 }
 
 // FindPrefixDelete returns a time by which all prefix deletes that cover one of putKeys
 // have started, which it may overstate up to since. It asks all catalog shards that a delete of one of
-// their prefixes reads: those from the key's locality to the key. isLogged means that one of them has such a delete in its log.
-func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, putKeys []tile.RoutingKey, since time.Duration) (startedBy time.Duration, isLogged bool, _ error) {
-	startedBy = sequencer.Never
+// their prefixes reads: those from the key's locality to the key. The result is clock.Never if there has been none.
+func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, putKeys []tile.RoutingKey, since time.Duration) (startedBy time.Duration, _ error) {
+	startedBy = clock.Never
 	if len(putKeys) == 0 {
-		return startedBy, false, nil
+		return startedBy, nil
 	}
 	var keys, localities []tile.RoutingKey
 	for _, putKey := range putKeys {
@@ -61,17 +60,17 @@ func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, p
 	slices.Sort(keys)
 	for start := slices.Min(localities); start != "" && start <= keys[len(keys)-1]; {
 		holder, body := clusterMap.FindShard(start).ID, codec.AppendRoutingKeys(wire.AppendBytes(nil, start), keys)
-		body = wire.AppendUvarint(body, uint64(sequencer.GetMinAge(since, r.term.Now())))
+		body = wire.AppendUvarint(body, uint64(clock.GetMinAge(since, r.term.Now())))
 		reader, err := r.routes.callShard(holder, rpc.MethodFindPrefixDelete, body)
 		if err == nil {
-			deleteAge, boundAge := time.Duration(reader.Uvarint()), time.Duration(reader.Uvarint())
-			isLogged = isLogged || deleteAge < -sequencer.Never
-			startedBy = max(startedBy, sequencer.ConvertAge(boundAge, r.term.Now()))
+			if _, age := reader.Uvarint(), time.Duration(reader.Uvarint()); age < -clock.Never {
+				startedBy = max(startedBy, clock.ConvertAge(age, r.term.Now()))
+			}
 			start, err = tile.RoutingKey(reader.Text()), reader.Err()
 		}
 		if err != nil {
-			return 0, false, protocol.NewCatalogError(fmt.Sprint("read the prefix deletes of catalog shard ", holder), err)
+			return 0, protocol.NewCatalogError(fmt.Sprint("read the prefix deletes of catalog shard ", holder), err)
 		}
 	}
-	return startedBy, isLogged, nil
+	return startedBy, nil
 }

@@ -25,11 +25,15 @@ const (
 	SlideHeaderRecordKind    = 0xd0 // none: tileindex.SlideStatus, the migration's cursor, recent small localities
 	SlideRecordKind          = 0xd1 // locality: tileindex.Slide
 	SlidePartitionRecordKind = 0xd2 // locality, rest of the first key: tileindex.Partition
+	HistoryRecordKind        = 0xc8 // log, generation, offset: a part of the writehistory.History
 )
 
 // RecordVersion1 is the first version of every kind of record. A record's value starts with its version. To change
 // a kind, raise its latestVersion, keep reading the earlier versions, and write the new one only at its feature level.
 const RecordVersion1 = 1
+
+// SliceEndResultVersion is that of a result record whose results have the end of a prefix delete's slice. It needs level 3.
+const SliceEndResultVersion = 2
 
 // recordFormats has every kind, so a duplicate does not compile.
 var recordFormats = [256]struct {
@@ -43,7 +47,7 @@ var recordFormats = [256]struct {
 	TotalsRecordKind:       {"totals record", RecordVersion1},
 	SegmentUsageRecordKind: {"segment usage record", RecordVersion1},
 	IndexRecordKind:        {"index record", RecordVersion1},
-	ResultRecordKind:       {"result record", RecordVersion1},
+	ResultRecordKind:       {"result record", SliceEndResultVersion},
 	ReclaimTimeRecordKind:  {"reclaim time record", RecordVersion1},
 	BucketUsageRecordKind:  {"bucket usage record", RecordVersion1},
 	CheckpointRecordKind:   {"checkpoint record", RecordVersion1},
@@ -51,6 +55,7 @@ var recordFormats = [256]struct {
 	SlideHeaderRecordKind:    {"slide header", RecordVersion1},
 	SlideRecordKind:          {"slide record", RecordVersion1},
 	SlidePartitionRecordKind: {"slide partition record", RecordVersion1},
+	HistoryRecordKind:        {"history record", RecordVersion1},
 }
 
 // GetRecordVersion returns the version of a value that DecodeRecord has accepted.

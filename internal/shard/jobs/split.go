@@ -87,8 +87,7 @@ type splitCopy struct {
 	isOverrun   bool
 }
 
-// noteChanges records the records that applied entries have named. The child's change log needs even
-// the delete of a key that did not exist. The caller holds the runner's lock.
+// noteChanges records the records that applied entries have named. The caller holds the runner's lock.
 func (s *Splitter) noteChanges(records []tileindex.Record) {
 	if s.copy == nil {
 		return
@@ -297,6 +296,9 @@ func (s *splitCopy) handOff() error {
 		return err
 	}
 	err := s.visitChildren(func(child *childCopy) (err error) {
+		if err := child.copyHistory(true); err != nil {
+			return err
+		}
 		child.references, err = callSplitStep(s.term, child.childID, &state.SplitOperation{Step: state.StepBarrier, Target: child.target})
 		return err
 	})

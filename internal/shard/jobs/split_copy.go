@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/shard/writehistory"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/transport/rpc"
@@ -29,9 +30,10 @@ type childCopy struct {
 	target   state.RangeState
 	sequence uint64
 	// sending is the import in flight, or nil. The next one is read meanwhile.
-	sending      *sequencer.PendingCall
-	sentSegments map[chunkstore.SegmentID]struct{}
-	references   []state.SegmentReference
+	sending       *sequencer.PendingCall
+	sentSegments  map[chunkstore.SegmentID]struct{}
+	references    []state.SegmentReference
+	historyCursor writehistory.ExportCursor
 }
 
 // copyRange empties the child, and copies all keys of its range once.
@@ -46,6 +48,9 @@ func (s *childCopy) copyRange() error {
 		return err
 	}
 	if err := s.waitForImport(); err != nil {
+		return err
+	}
+	if err := s.copyHistory(false); err != nil {
 		return err
 	}
 	return s.sendBudget()

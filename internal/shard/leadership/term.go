@@ -68,6 +68,9 @@ func (t *Term) Stop() {
 	t.Payloads.Clear()
 }
 
+// GetStartedAt returns the monotonic time at which the term began.
+func (t *Term) GetStartedAt() time.Duration { return t.startedAt }
+
 // IsStopped reports whether the term has ended.
 func (t *Term) IsStopped() bool { return t.stopped.IsSet() }
 

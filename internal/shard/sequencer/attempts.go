@@ -67,6 +67,7 @@ func (p *Sequencer) WaitForAttempt(precondition *WritePrecondition) (result stat
 			return state.WriteResult{}, false, err
 		}
 		earlier, err := p.findAttempt(precondition)
+		p.noteFenceTime(precondition)
 		p.mutex.Unlock()
 		if earlier == nil {
 			return state.WriteResult{}, false, err

@@ -12,7 +12,7 @@ import (
 // It requires the mutex.
 //
 // The other write's fence must be from after the refused write's first arrival, or from a term that it precedes.
-// Its caller was then still waiting after the refused call began, whatever any clock shows. The ChangeLog must
+// Its caller was then still waiting after the refused call began, whatever any clock shows. The write history must
 // also date the other write after that beginning, because it will have no other trace of it.
 func (p *Sequencer) supersedes(other, refused *WritePrecondition) bool {
 	if other == nil || !other.canSupersede() || !slices.Contains(other.Keys, refused.Keys[0]) {
@@ -20,7 +20,7 @@ func (p *Sequencer) supersedes(other, refused *WritePrecondition) bool {
 	}
 	record, isRecorded := p.refusals.find(refused.ID)
 	return isRecorded && (refused.Timing.PrecedesTerm || other.Fence.Index >= record.firstSequence) &&
-		(other.Timing == protocol.Timing{} || other.describeLoggedOrigin(p.createdAt).StartedAt >= refused.GetStartedAt())
+		(other.Timing == protocol.Timing{} || other.loggedStartedAt >= refused.GetStartedAt())
 }
 
 // WaitUntilSuperseded reports whether a concurrent write that supersedes a refused write is committed.

@@ -3,11 +3,15 @@ package sequencer
 import (
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/shard/writehistory"
 	"stripeseal/internal/transport/protocol"
 )
 
 // A fence protects the changes that are accepted after it was given out. A proxy can hide that the
-// caller had given up before that, so a write that has waited is also compared with the ChangeLog:
+// caller had given up before that, so a write that has waited is also compared with the write history:
 //
 //   - A late write is refused, unless all changes of its keys started by its deadline.
 //   - A write with an old signature is refused, unless they started or were signed before it was signed.
@@ -60,29 +64,51 @@ func (g *WritePrecondition) GetSignedAfter() time.Duration {
 	return signedAfter
 }
 
-func (g *WritePrecondition) describeOrigin() ChangeOrigin {
-	origin := ChangeOrigin{StartedAt: g.GetStartedAt(), signatureAge: g.Timing.SignatureAge, ageCorrection: g.AgeCorrection, callID: g.Timing.CallID, isExact: true}
-	// A gateway of version 2 does not send MayHaveWaited.
-	origin.mayHaveWaited = g.Timing.MayHaveWaited || g.Timing.IsLate && origin.StartedAt-g.Timing.Deadline > protocol.MaxReadDelay
+// GetIdentity returns the fields of the write's origin that are equal in its copies.
+func (g *WritePrecondition) GetIdentity() writehistory.Origin {
+	origin := writehistory.Origin{InvocationID: g.Timing.InvocationID}
+	if (!origin.InvocationID.IsSet() || !g.Timing.HasLevel3) && (g.Timing.HasTicket || g.Timing.SignedAt != 0) {
+		origin.CallHash = max(g.ID.GetCallHash(), 1)
+	}
 	return origin
 }
 
-// ListHistoryQueries returns a query for each reason why the write may be abandoned.
-func (g *WritePrecondition) ListHistoryQueries() (queries []HistoryQuery) {
-	own := g.describeOrigin()
-	if g.Timing.IsLate {
-		queries = append(queries, HistoryQuery{Keys: g.Keys, Since: g.Timing.Deadline, IsEarlier: own.IsSameCall})
+// describeOrigin leaves the age unset.
+func (g *WritePrecondition) describeOrigin() writehistory.Origin {
+	origin := g.GetIdentity()
+	origin.SignatureAge, origin.AgeCorrection = g.Timing.SignatureAge, g.AgeCorrection
+	origin.ConnectionID, origin.MayHaveWaited = uint32(g.Timing.CallID), g.Timing.MayHaveWaited
+	return origin
+}
+
+func (g *WritePrecondition) hasSameConnection(other *writehistory.Origin) bool {
+	return other.ConnectionID != 0 && other.ConnectionID == uint32(g.Timing.CallID)
+}
+
+// CompareWithDeadline is the writehistory.Query.Compare of a late write. A connection keeps its own writes in order.
+func (g *WritePrecondition) CompareWithDeadline(other *writehistory.Origin) (age time.Duration, isOrdered bool) {
+	if g.hasSameConnection(other) {
+		return sched.Forever, true
 	}
-	if g.Timing.HasOldSignature() {
-		signed := own
-		signed.StartedAt = g.GetSignedAfter() + own.signatureAge
-		isEarlier := func(other ChangeOrigin) bool {
-			// A proxy can send a request that it has held after a later one, on the same connection.
-			return own.IsSameCall(other) && own.signatureAge == other.signatureAge || !IsSignedBefore(signed, other)
-		}
-		queries = append(queries, HistoryQuery{Keys: g.Keys, Since: signed.GetSignedAt(), IsEarlier: isEarlier})
+	return other.Age, false
+}
+
+// CompareWithSignature is the writehistory.Query.Compare of a write with an old signature. The writes of one slow clock
+// have ascending dates, and ages that differ only by the rounding of those. They are compared by their dates.
+func (g *WritePrecondition) CompareWithSignature(other *writehistory.Origin) (age time.Duration, isOrdered bool) {
+	difference := other.SignatureAge - g.Timing.SignatureAge
+	// A proxy can send a request that it has held after a later one, so only the same request is in order.
+	if g.hasSameConnection(other) && difference.Abs() < time.Millisecond {
+		return sched.Forever, true
 	}
-	return queries
+	// An age that includes a wait shows no slow clock, but pipelined requests of one connection share their wait.
+	isComparable := !other.MayHaveWaited || g.Timing.MayHaveWaited && g.hasSameConnection(other)
+	// A leader's correction may be a wait too, so the ages must also agree as the gateways have measured them.
+	difference = max(difference.Abs(), (difference - other.AgeCorrection + g.AgeCorrection).Abs())
+	if isComparable && other.SignatureAge != 0 && difference <= protocol.MaxFreshSignatureAge {
+		return other.Age + max(other.SignatureAge+signatureResolution/2, 0), true
+	}
+	return other.Age, false
 }
 
 // canSupersede reports whether the write is an overwrite whose caller still waited after its fence was given out.
@@ -90,32 +116,29 @@ func (g *WritePrecondition) canSupersede() bool {
 	return g.IsOverwrite && !g.Timing.MayBeAbandoned() && g.TicketFence == protocol.Fence{}
 }
 
-// describeLoggedOrigin is for an accepted write of the term that began at termStart. A superseded write leaves no
-// change, so its overwrite stands for it in the ChangeLog, with the last time at which its own caller waited.
-func (g *WritePrecondition) describeLoggedOrigin(termStart time.Duration) ChangeOrigin {
-	origin := g.describeOrigin()
-	if !g.canSupersede() || g.precedesBatch {
-		return origin
+// DescribeLoggedOrigin precedes the submission of a write. It returns its origin without an age, and its start. A
+// superseded write leaves no change, so its overwrite stands for it, with the last time at which its own caller waited.
+func (g *WritePrecondition) DescribeLoggedOrigin(current *Sequencer) (origin writehistory.Origin, startedAt time.Duration) {
+	origin, startedAt = g.describeOrigin(), g.GetStartedAt()
+	if g.canSupersede() && !g.precedesBatch {
+		// A write without a Timing starts when it is received, and so after all that it supersedes.
+		extended := max(startedAt, current.createdAt, g.fencedAfter, min(g.Timing.Deadline, g.ReceivedAt))
+		if extended-startedAt > maxSignedExtension {
+			origin.SignatureAge = 0
+		} else if origin.SignatureAge != 0 {
+			origin.SignatureAge += extended - startedAt
+		}
+		startedAt = extended
 	}
-	// A write without a Timing starts when it is received, and so after all that it supersedes.
-	startedAt := max(origin.StartedAt, termStart, g.fencedAfter, min(g.Timing.Deadline, g.ReceivedAt))
-	if extension := startedAt - origin.StartedAt; extension > maxSignedExtension {
-		origin.signatureAge = 0
-	} else if origin.signatureAge != 0 {
-		origin.signatureAge += extension
-	}
-	origin.StartedAt = startedAt
-	return origin
+	g.loggedStartedAt = startedAt
+	return origin, startedAt
 }
 
-// IsSignedBefore reports whether the call of other may have started after that of delayed was given
-// up. The writes of one slow clock have ascending dates, and ages that differ only by the rounding of those.
-func IsSignedBefore(delayed, other ChangeOrigin) bool {
-	// An age that includes a wait shows no slow clock, but pipelined requests of one connection share their wait.
-	isComparable := !other.mayHaveWaited || delayed.mayHaveWaited && delayed.IsSameCall(other)
-	// A leader's correction may be a wait too, so the ages must also agree as the gateways have measured them.
-	difference := other.signatureAge - delayed.signatureAge
-	difference = max(difference.Abs(), (difference - other.ageCorrection + delayed.ageCorrection).Abs())
-	isSameClock := isComparable && other.signatureAge != 0 && difference <= protocol.MaxFreshSignatureAge
-	return other.StartedAt > delayed.GetSignedAt() && (!isSameClock || other.GetSignedAt()-delayed.GetSignedAt() > signatureResolution/2)
+// noteFenceTime sets the fencedAfter of a write. It requires the mutex.
+func (p *Sequencer) noteFenceTime(write *WritePrecondition) {
+	for _, key := range write.Keys {
+		if last, _ := p.changes.find(xxh3.HashString(string(key))); last.sequence <= write.Fence.Index {
+			write.fencedAfter = max(write.fencedAfter, last.acceptedAt)
+		}
+	}
 }

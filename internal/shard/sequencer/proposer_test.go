@@ -70,7 +70,7 @@ func TestShardsShareRounds(t *testing.T) {
 
 		submitTo(0, 1, 0, 1, 0, 1)
 		checkSends("with two rounds in flight", 1, 1)
-		shards[0].Complete(1, protocol.Fence{Term: 1}, make([]state.WriteResult, 1))
+		shards[0].Complete(1, &state.Command{Position: protocol.Fence{Term: 1}, Operations: make([]state.Operation, 1)}, make([]state.WriteResult, 1))
 		sched.Sleep(process, step)
 		checkSends("after the first round", 1, 1, 2)
 		submitTo(0)

@@ -85,6 +85,8 @@ type WritePrecondition struct {
 	precedesBatch bool
 	// fencedAfter is a time before the fence was given out, or 0.
 	fencedAfter time.Duration
+	// loggedStartedAt is the start that the write history has for the write.
+	loggedStartedAt time.Duration
 }
 
 func (s *Submission) encode() {
@@ -262,9 +264,6 @@ func (p *Sequencer) checkPrecondition(precondition *WritePrecondition) (*Submiss
 		if last.sequence > precondition.Fence.Index && last.requestHash != requestHash {
 			return nil, ErrStaleFence
 		}
-		if last.sequence <= precondition.Fence.Index {
-			precondition.fencedAfter = max(precondition.fencedAfter, last.acceptedAt)
-		}
 		precondition.LastChangeSequence = max(precondition.LastChangeSequence, last.sequence)
 	}
 	return nil, p.checkRange(precondition.Keys)
@@ -300,7 +299,8 @@ func (p *Sequencer) RestrictRange(restriction *tile.Range) {
 }
 
 // Complete reports the results of an applied entry, if this sequencer made it.
-func (p *Sequencer) Complete(index uint64, position protocol.Fence, results []state.WriteResult) {
+func (p *Sequencer) Complete(index uint64, command *state.Command, results []state.WriteResult) {
+	position := command.Position
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if position.Term != p.Term || len(p.inFlight) == 0 || p.inFlight[0].index != index {
@@ -311,6 +311,10 @@ func (p *Sequencer) Complete(index uint64, position protocol.Fence, results []st
 		p.Governor.RecordLatency(admission.WriteCommit, now-p.inFlight[0].proposedAt)
 	}
 	for number, applied := range p.inFlight[0].submissions {
+		applied.applied = command.Operations[number]
+		if write, isWrite := applied.operation.(*state.WriteOperation); isWrite {
+			results[number].SliceEnd = write.SliceEnd // Feature level 2 does not log it.
+		}
 		if applied.Precondition != nil {
 			p.appliedSequence.Store(applied.Precondition.Sequence)
 			p.rememberResult(applied.Precondition.ID, results[number], position, now)

@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/shard/writehistory"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/kv"
@@ -56,6 +57,7 @@ type applyContext struct {
 	changedPayloads []*Payload
 	changedSegments []*Segment
 	buffer          []byte
+	keyResults      []writehistory.KeyResult
 }
 
 // Apply is described at replication.StateMachine. leaderIndex is nil unless the replica leads.
@@ -95,6 +97,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 	m.pruneUrgentKeys(records...)
 	c.checkInvariants()
 	c.storeResults(commands, results, position)
+	c.history.Store(batch, commands[len(commands)-1].HasLevel3())
 	c.storeReclaimTimes()
 	c.storeUsage()
 	c.storeBucketUsage()
@@ -129,7 +132,9 @@ func (c *applyContext) applyEntry(entry replication.Entry, decoded Command) []Wr
 		if write, isWrite := applied.(*WriteOperation); isWrite {
 			c.reclaimTimes.lastWriteAt = write.ModifiedAt
 		}
+		before := c.rangeState.Load()
 		results[index] = applied.apply(c)
+		c.addToHistory(applied, &results[index], before, decoded.Position, entry.ReceivedBy)
 		c.noteOperation(applied)
 		c.payloadOffset += decoded.payloadSizes[index]
 	}

@@ -88,7 +88,8 @@ func (b *trackingBatch) DeleteSpan(span kv.Span) {
 // what is of no use without the journals, what a replica derives from its index, and themselves.
 func IsCheckpointed(key []byte) bool {
 	switch key[0] {
-	case codec.PayloadRecordKind, codec.PayloadUsageRecordKind, codec.ResultRecordKind, codec.BucketUsageRecordKind, codec.CheckpointRecordKind:
+	case codec.PayloadRecordKind, codec.PayloadUsageRecordKind, codec.ResultRecordKind, codec.HistoryRecordKind,
+		codec.BucketUsageRecordKind, codec.CheckpointRecordKind:
 		return false
 	case codec.SegmentRecordKind, codec.SegmentUsageRecordKind:
 		return !checkpoint.IsPart(chunkstore.ReadSegmentID(wire.NewReader(key[1:])))

@@ -18,6 +18,8 @@ type WriteResult struct {
 	DeletedCount int
 	// Outcomes is empty if all are protocol.OutcomeOK.
 	Outcomes []protocol.Outcome
+	// SliceEnd is that of the operation.
+	SliceEnd []byte
 }
 
 func (o *WriteOperation) loadRecords(records *tileindex.Update) {
@@ -36,7 +38,7 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 	if c.hasLevel3 && c.totals.TileCount == 0 {
 		c.update.NoteEmptyShard(stamp)
 	}
-	result := WriteResult{ModifiedAt: o.ModifiedAt}
+	result := WriteResult{ModifiedAt: o.ModifiedAt, SliceEnd: o.SliceEnd}
 	stagedOffset := 0
 	for index := range o.Mutations {
 		mutation, target := &o.Mutations[index], o.Records[index]

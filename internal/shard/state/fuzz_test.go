@@ -3,11 +3,13 @@ package state
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/shard/writehistory"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/segment"
 	"stripeseal/internal/transport/protocol"
@@ -30,6 +32,15 @@ func listSampleOperations() []Operation {
 		&MapVersionOperation{Version: 7},
 		&ReplaceChunksOperation{Layout: record.Layout},
 		&MoveChunksOperation{Layout: record.Layout},
+		&WriteOperation{
+			Bucket: "bucket", HasOrigin: true, SliceEnd: []byte("end"),
+			Mutations: []protocol.Mutation{{Kind: protocol.MutationDelete, Key: "slide/1/0_0"}},
+		},
+		&WriteOperation{Bucket: "bucket", IsInsert: true, HasOrigin: true, Origin: writehistory.Origin{
+			Age: time.Second, InvocationID: protocol.InvocationID{1, 15: 2}, CallHash: 3, ConnectionID: 4,
+			SignatureAge: -time.Second, AgeCorrection: time.Minute, MayHaveWaited: true,
+		}},
+		&InheritHistoryOperation{Attempt: codec.SplitAttempt(fence), Records: make([]writehistory.Record, 1)},
 		&RemoveSegmentsOperation{IDs: []chunkstore.SegmentID{id}},
 		&CatalogOperation{Generation: codec.CatalogGeneration(fence), Keys: []tile.RoutingKey{tile.NewCatalogKey("bucket", "slide/")}},
 		&SplitOperation{Step: StepHandOff, Target: RangeState{Keys: tile.Range{End: key}, Attempt: codec.SplitAttempt(fence)}, References: []SegmentReference{{Segment: id, ReferencingShard: 2, Bytes: 9}}},
@@ -92,6 +103,6 @@ func FuzzDecodeRecords(f *testing.F) {
 		}
 		_, _ = tileindex.StoredRecord{Key: []byte("x"), Value: input}.Decode()
 		new(Totals).read(wire.NewReader(input))
-		(&StoredResults{Results: map[uint64]WriteResult{}}).readRecord(wire.NewReader(input))
+		_ = (&StoredResults{Results: map[uint64]WriteResult{}}).addRecord(input)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/shard/writehistory"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/kv"
 	"stripeseal/internal/transport/protocol"
@@ -133,6 +134,7 @@ type Machine struct {
 	// initialKeys is the range until the shard has a range state record.
 	initialKeys tile.Range
 	rangeState  atomic.Pointer[RangeState]
+	history     writehistory.History
 
 	// applyMutex is held while the index and usage change together. It is taken before mutex.
 	applyMutex sync.Mutex
@@ -175,7 +177,7 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 		kind, suffix := iterator.Key()[codec.RecordKeyPrefixLength-1], iterator.Key()[codec.RecordKeyPrefixLength:]
 		err = codec.DecodeRecord(kind, iterator.Value(), func(reader *wire.Reader) { m.loadRecord(kind, suffix, reader) })
 	}
-	if err := errors.Join(err, iterator.Close(), m.loadReclaimTimes(), m.loadBucketUsage()); err != nil {
+	if err := errors.Join(err, iterator.Close(), m.loadHistory(), m.loadReclaimTimes(), m.loadBucketUsage()); err != nil {
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
 	}
 

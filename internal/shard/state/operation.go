@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/shard/writehistory"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/segment"
@@ -61,6 +62,11 @@ type WriteOperation struct {
 	Placements []Placement
 	// IsInsert means that none of the keys exists before the write. See insert.go.
 	IsInsert bool
+	// With HasOrigin, which needs feature level 3, Origin and SliceEnd are logged.
+	HasOrigin bool
+	Origin    writehistory.Origin
+	// SliceEnd is empty, unless the write is a slice of a prefix delete. It becomes part of the result.
+	SliceEnd []byte
 	// IsDetached means that nothing refers to the request's body once the write is submitted.
 	IsDetached bool
 
@@ -106,7 +112,12 @@ func (o *WriteOperation) GetPlacement(index int) Placement {
 // Append implements Operation.
 func (o *WriteOperation) Append(buffer []byte) []byte {
 	kind := byte(writeKind)
-	if o.IsInsert {
+	switch {
+	case o.HasOrigin && o.IsInsert:
+		kind = insertWithOriginKind
+	case o.HasOrigin:
+		kind = writeWithOriginKind
+	case o.IsInsert:
 		kind = insertKind
 	}
 	buffer = wire.AppendBytes(append(append(buffer, kind), o.ID[:]...), o.Bucket)
@@ -119,11 +130,14 @@ func (o *WriteOperation) Append(buffer []byte) []byte {
 			buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, o.Placements[index].SegmentNumber), o.Placements[index].Offset)
 		}
 	}
+	if o.HasOrigin {
+		buffer = wire.AppendBytes(o.Origin.Append(buffer), o.SliceEnd)
+	}
 	return buffer
 }
 
-func readWriteOperation(reader *wire.Reader, isInsert bool) *WriteOperation {
-	o := &WriteOperation{IsInsert: isInsert}
+func readWriteOperation(reader *wire.Reader, kind byte) *WriteOperation {
+	o := &WriteOperation{IsInsert: kind == insertKind || kind == insertWithOriginKind}
 	copy(o.ID[:], reader.Raw(len(o.ID)))
 	o.Bucket, o.ModifiedAt, o.ModifiedBefore = reader.Text(), int64(reader.Uvarint()), int64(reader.Uvarint())
 	o.Segments = codec.ReadSlice(reader, readSegmentRecord)
@@ -135,6 +149,9 @@ func readWriteOperation(reader *wire.Reader, isInsert bool) *WriteOperation {
 		if len(o.Segments) > 0 {
 			o.Placements = append(o.Placements, Placement{SegmentNumber: reader.Int(len(o.Segments)), Offset: int(reader.Uvarint())})
 		}
+	}
+	if kind == writeWithOriginKind || kind == insertWithOriginKind {
+		o.HasOrigin, o.Origin, o.SliceEnd = true, writehistory.ReadOrigin(reader), append([]byte(nil), reader.Bytes()...)
 	}
 	return o
 }
@@ -235,7 +252,7 @@ func (o *MapVersionOperation) apply(c *applyContext) WriteResult {
 	return WriteResult{}
 }
 
-// PrefixDeleteOperation puts a prefix delete into the ChangeLog of every replica.
+// PrefixDeleteOperation puts a prefix delete into the write history.
 type PrefixDeleteOperation struct {
 	// Key is the catalog key of the prefix.
 	Key tile.RoutingKey

@@ -32,15 +32,20 @@ const (
 	moveChunksKind   = 75
 
 	// Feature level 3.
-	slideKind           = 90
-	versionedImportKind = 91
+	slideKind            = 90
+	versionedImportKind  = 91
+	writeWithOriginKind  = 80
+	insertWithOriginKind = 81
+	inheritHistoryKind   = 82
 )
 
 // ReadOperation reads what Operation.Append wrote.
 func ReadOperation(reader *wire.Reader) Operation {
 	switch kind := reader.Byte(); kind {
-	case writeKind, insertKind:
-		return readWriteOperation(reader, kind == insertKind)
+	case writeKind, insertKind, writeWithOriginKind, insertWithOriginKind:
+		return readWriteOperation(reader, kind)
+	case inheritHistoryKind:
+		return readInheritHistoryOperation(reader)
 	case relocateKind:
 		return readRelocateOperation(reader)
 	case replaceChunksKind:

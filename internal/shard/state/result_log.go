@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -75,13 +76,21 @@ func (m *Machine) getResultKey(generation, number int) []byte {
 
 // storeResults adds the record of commands, which follow position.
 func (c *applyContext) storeResults(commands []Command, results [][]WriteResult, position protocol.Fence) {
-	c.buffer = append(c.buffer[:0], codec.RecordVersion1)
+	version := byte(codec.RecordVersion1)
+	hasSliceEnd := func(result WriteResult) bool { return len(result.SliceEnd) > 0 }
+	if slices.ContainsFunc(results, func(entryResults []WriteResult) bool { return slices.ContainsFunc(entryResults, hasSliceEnd) }) {
+		version = codec.SliceEndResultVersion
+	}
+	c.buffer = append(c.buffer[:0], version)
 	writeCount, previousTime := 0, int64(0)
 	for commandIndex, applied := range commands {
 		for index, decoded := range applied.Operations {
 			if write, isWrite := decoded.(*WriteOperation); isWrite {
 				result := &results[commandIndex][index]
 				c.buffer = result.append(wire.AppendUint64(c.buffer, HashRequestID(write.ID)), previousTime)
+				if version == codec.SliceEndResultVersion {
+					c.buffer = wire.AppendBytes(c.buffer, result.SliceEnd)
+				}
 				writeCount, previousTime = writeCount+1, result.ModifiedAt
 			}
 		}
@@ -122,11 +131,16 @@ type StoredResults struct {
 	Results map[uint64]WriteResult
 }
 
-func (s *StoredResults) readRecord(reader *wire.Reader) {
-	for previousTime := int64(0); reader.Len() > 0; {
-		hash, result := reader.Uint64(), readWriteResult(reader, previousTime)
-		s.Results[hash], previousTime = result, result.ModifiedAt
-	}
+func (s *StoredResults) addRecord(value []byte) error {
+	return codec.DecodeRecord(codec.ResultRecordKind, value, func(reader *wire.Reader) {
+		for previousTime := int64(0); reader.Len() > 0; {
+			hash, result := reader.Uint64(), readWriteResult(reader, previousTime)
+			if codec.GetRecordVersion(value) == codec.SliceEndResultVersion {
+				result.SliceEnd = append(result.SliceEnd, reader.Bytes()...)
+			}
+			s.Results[hash], previousTime = result, result.ModifiedAt
+		}
+	})
 }
 
 // ReadResults reads the extent and the records from one state of the store, so it may race with Apply.
@@ -143,7 +157,7 @@ func (v View) ReadResults() (*StoredResults, error) {
 	loaded := &StoredResults{Floor: stored.results.floor, Results: map[uint64]WriteResult{}}
 	for generation, count := range stored.results.recordCounts {
 		for isValid := count > 0 && iterator.SeekGE(m.getResultKey(generation, 0)); isValid && count > 0 && err == nil; isValid = iterator.Next() {
-			err, count = codec.DecodeRecord(codec.ResultRecordKind, iterator.Value(), loaded.readRecord), count-1
+			err, count = loaded.addRecord(iterator.Value()), count-1
 		}
 	}
 	if err := errors.Join(err, iterator.Close()); err != nil {

@@ -42,13 +42,6 @@ func (v View) GetRange() tile.Range { return v.machine.rangeState.Load().Keys }
 // IsImporting reports that the shard is a child whose index is incomplete. It may be called with or without the lock.
 func (v View) IsImporting() bool { return v.machine.rangeState.Load().Phase == PhaseImporting }
 
-// HasCommands reports whether the shard has ever applied a command.
-func (v View) HasCommands() bool {
-	v.RLock()
-	defer v.RUnlock()
-	return v.machine.totals.position.Term != 0
-}
-
 // GetTotals needs the lock.
 func (v View) GetTotals() Totals { return v.machine.totals }
 

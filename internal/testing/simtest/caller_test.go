@@ -59,7 +59,8 @@ func (r *trial) recordOperation(operation history.Operation, calledAt time.Durat
 	}
 	// However many nodes have failed, a leader that answers knows the outcome. The timeout is
 	// shorter while a shard has no quorum; TestTwoFailuresFailNoRequest admits none.
-	if operation.Outcome == history.Unknown && !errors.Is(err, context.Canceled) && !strings.Contains(operation.Error, "did not serve the request within") &&
+	lacksSliceEnd := strings.Contains(operation.Error, "without feature level 3")
+	if operation.Outcome == history.Unknown && !lacksSliceEnd && !errors.Is(err, context.Canceled) && !strings.Contains(operation.Error, "did not serve the request within") &&
 		operation.Return-calledAt < router.DefaultTimeout {
 		r.Fatalf("the outcome is unknown before the timeout: %v", operation)
 	}

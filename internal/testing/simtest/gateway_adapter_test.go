@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/testing/faulttest/history"
 	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/protocol"
 )
 
 // This file converts an s3Request to client calls, as the S3 gateway does. The simulated S3 callers use nothing else
@@ -41,14 +42,15 @@ func (c *caller) serveRequest(request s3Request) error {
 	remote.timing.SignatureAge = c.process.WallTime().Sub(request.signedAt)
 	if request.invocationID != "" {
 		remote.timing.SignatureHash ^= uint32(xxh3.HashString(fmt.Sprint(request.invocationID, request.attempt)))
-		remote.timing.HasNonce = true
+		remote.timing.InvocationID = protocol.NewInvocationID([]byte(request.invocationID))
+		remote.timing.IsRetry = request.attempt > 1
 	}
 	ctx := router.WithCaller(background, remote)
 	if request.ticket != "" {
 		ticket, err := router.ParseTicket(request.ticket)
 		c.Require(err)
 		ticketRequest := &router.TicketRequest{Ticket: ticket, IsResolving: request.isResolving}
-		ctx = router.WithTicketRequest(ctx, func() *router.TicketRequest { return ticketRequest })
+		ctx = router.WithTicket(ctx, ticketRequest)
 	}
 	sched.Sleep(c.process, request.bodyDelay)
 	if request.kind == history.Delete {

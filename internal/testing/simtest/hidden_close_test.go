@@ -35,12 +35,6 @@ func TestKnownBugHiddenCloseUndoesDelete(t *testing.T) {
 			r.Require(r.observer.deleteTiles(background, key))
 			return remote
 		},
-		"leader's clock faster than any slew": func(r *trial, gateway *caller) *remoteCaller {
-			remote := r.abandonBehindFastLeader(gateway, key)
-			r.findShard()[0].Process.SetClockRate(1.5)
-			r.Sleep(holdTime)
-			return remote
-		},
 		"presigned, and the gateway's clock stops": func(r *trial, gateway *caller) *remoteCaller {
 			remote := newRemoteCaller(gateway.process, time.Millisecond)
 			gateway.process.PauseWithClock()
@@ -113,6 +107,16 @@ func (r *trial) abandonBehindFastLeader(gateway *caller, key string) *remoteCall
 	r.Require(r.observer.deleteTiles(background, key))
 	r.Sleep(5 * time.Second)
 	return remote
+}
+
+func TestLeaderClockFasterThanAnySlewDoesNotHideDelete(t *testing.T) {
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		gateway := r.newCaller("gateway:1")
+		remote := r.abandonBehindFastLeader(gateway, "slide/0")
+		r.findShard()[0].Process.SetClockRate(1.5)
+		r.Sleep(5 * time.Second)
+		r.requireRefusedPut(gateway.client, remote, "slide/0")
+	})
 }
 
 func TestFastLeaderClockDoesNotHideDelete(t *testing.T) {

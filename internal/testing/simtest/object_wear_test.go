@@ -15,7 +15,6 @@ import (
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
-	"stripeseal/internal/transport/protocol"
 )
 
 // requireRefusalWithoutSeal requires that a put of source returns expected, and writes no stripe.
@@ -149,7 +148,7 @@ func TestLargeObjectOverAProtectedKeyOfAnotherSizeWritesNoStripe(t *testing.T) {
 			return source
 		}
 		r.Require(getError(gateway.Put(background, simcluster.Bucket, client.Tile{Key: "scan"})))
-		_, err := gateway.PutObject(protocol.WithCreateOnly(background, func() bool { return true }), simcluster.Bucket, newSource())
+		_, err := gateway.PutObject(router.WithWriteOptions(background, &router.WriteOptions{IsCreateOnly: true}), simcluster.Bucket, newSource())
 		if logicalBytes := r.GetStatus().LogicalBytesWritten; !errors.Is(err, client.ErrDenied) || logicalBytes != 0 {
 			r.Fatalf("the create-only put returned %v and wrote %d bytes, expected ErrDenied and none", err, logicalBytes)
 		}

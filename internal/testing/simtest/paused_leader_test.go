@@ -78,27 +78,32 @@ func TestLongStopOfALeaderClockDoesNotHidePrefixDelete(t *testing.T) {
 		directory, abandoned := "slide-0/", newRemoteCaller(gateway.process, time.Millisecond)
 		r.Sleep(time.Second)
 		r.Require(r.observer.deletePrefix(background, directory))
-		r.Require(r.observer.putTiles(background, r.newTile(directory+"1", 100)))
-		r.onStep = func(step simcluster.Step) {
-			if step.Method != rpc.MethodFindPrefixDelete {
-				return
-			}
-			r.onStep = nil
-			current, paused := step.Machine.Node.Agent.GetMap(), []*simcluster.Machine{step.Machine}
-			for _, id := range current.FindShard(tile.NewRoutingKey(simcluster.Bucket, directory+"0")).Nodes[3:] {
-				paused = append(paused, r.Machines[slices.Index(r.GetAddresses(), current.GetNode(id).Address)])
-			}
-			step.Machine.Process.PauseWithClock()
-			for _, machine := range paused {
-				machine.Process.Pause()
-				r.World.After(70*time.Second, machine.Process.Resume)
-			}
-			r.Sleep(time.Microsecond)
-		}
-		_, putError := gateway.client.Put(router.WithCaller(background, abandoned), simcluster.Bucket, r.newTile(directory+"0", 100))
-		r.Sleep(80 * time.Second)
-		if err := r.observer.headTile(background, directory+"0"); !errors.Is(err, client.ErrNotFound) || r.onStep != nil {
-			r.Fatalf("the abandoned put returned %v and Head returned %v, expected ErrNotFound after a catalog query", putError, err)
-		}
+		r.checkPutAcrossLongStop(gateway.client, abandoned, directory)
 	})
+}
+
+// checkPutAcrossLongStop stops the leader's clock while it asks the catalog about an abandoned put to a deleted directory.
+func (r *trial) checkPutAcrossLongStop(gateway *client.Client, abandoned router.Caller, directory string) {
+	r.Require(r.observer.putTiles(background, r.newTile(directory+"1", 100)))
+	r.onStep = func(step simcluster.Step) {
+		if step.Method != rpc.MethodFindPrefixDelete {
+			return
+		}
+		r.onStep = nil
+		current, paused := step.Machine.Node.Agent.GetMap(), []*simcluster.Machine{step.Machine}
+		for _, id := range current.FindShard(tile.NewRoutingKey(simcluster.Bucket, directory+"0")).Nodes[3:] {
+			paused = append(paused, r.Machines[slices.Index(r.GetAddresses(), current.GetNode(id).Address)])
+		}
+		step.Machine.Process.PauseWithClock()
+		for _, machine := range paused {
+			machine.Process.Pause()
+			r.World.After(70*time.Second, machine.Process.Resume)
+		}
+		r.Sleep(time.Microsecond)
+	}
+	_, putError := gateway.Put(router.WithCaller(background, abandoned), simcluster.Bucket, r.newTile(directory+"0", 100))
+	r.Sleep(80 * time.Second)
+	if err := r.observer.headTile(background, directory+"0"); !errors.Is(err, client.ErrNotFound) || r.onStep != nil {
+		r.Fatalf("the abandoned put returned %v and Head returned %v, expected ErrNotFound after a catalog query", putError, err)
+	}
 }

@@ -10,7 +10,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/wire"
-	"stripeseal/internal/testing/knownbug"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
@@ -58,19 +58,18 @@ func TestPrefixDeleteWithALostResponseDeletesEachKeyOnce(t *testing.T) {
 }
 
 func checkBackdatedPutAfterALostSlice(t *testing.T, killsLeader bool) {
-	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
-		checkLostSliceResponse(r, []client.Tile{{Key: "gone/0", Data: []byte("old"), ModifiedAt: time.Unix(1, 0)}}, true, killsLeader)
-	})
+	for _, settings := range []clustermap.Settings{{Level: clustermap.Level2}, {Level: clustermap.Level3}} {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: settings}, func(r *trial) {
+			backdated := client.Tile{Key: "gone/0", Data: []byte("old"), ModifiedAt: time.Unix(1, 0)}
+			checkLostSliceResponse(r, []client.Tile{backdated}, true, killsLeader)
+		})
+	}
 }
 
 func TestBackdatedPutSurvivesALostSlice(t *testing.T) { checkBackdatedPutAfterALostSlice(t, false) }
 
-// Only the leader that has accepted the put knows when it was written.
-func TestKnownBugBackdatedPutIsDeletedAfterALostSliceAndAFailover(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "the get of the new tile tile not found", func(t *testing.T) {
-		t.Run("delete", func(t *testing.T) { checkBackdatedPutAfterALostSlice(t, true) })
-	})
+func TestBackdatedPutSurvivesALostSliceAndAFailover(t *testing.T) {
+	checkBackdatedPutAfterALostSlice(t, true)
 }
 
 // A put that is pending during the scan outlasts the slice, although it is older and has the first key.
@@ -111,14 +110,15 @@ func checkPendingPuts(t *testing.T, modifiedAt time.Time) {
 		deleter, err := client.DialTransport(background, r.Main, dropper, client.Config{Addresses: r.GetAddresses()})
 		r.Require(err)
 		_, err = deleter.DeletePrefix(background, simcluster.Bucket, "gone/", time.Time{})
-		if _, _, getErr := writer.Get(background, simcluster.Bucket, "gone/b"); getErr != nil || !errors.Is(err, client.ErrUnknownOutcome) {
-			r.Fatalf("the delete returned %v and the get of the new tile %v, expected ErrUnknownOutcome and the tile", err, getErr)
+		if _, _, getErr := writer.Get(background, simcluster.Bucket, "gone/b"); getErr != nil || err != nil {
+			r.Fatalf("the delete returned %v and the get of the new tile %v, expected success and the tile", err, getErr)
 		}
 	})
 }
 
 func checkLostSliceResponse(r *trial, tiles []client.Tile, putsAgain, killsLeader bool) {
 	writer, key := r.observer.client, tiles[0].Key
+	hasLevel3 := r.Machines[0].Node.Agent.GetMap().HasLevel(clustermap.Level3)
 	for _, result := range writer.PutBatch(background, simcluster.Bucket, tiles) {
 		r.Require(result.Err)
 	}
@@ -144,10 +144,10 @@ func checkLostSliceResponse(r *trial, tiles []client.Tile, putsAgain, killsLeade
 	switch {
 	case dropper.onApplied != nil:
 		r.Fatalf("no response was lost")
-	case putsAgain && (getErr != nil || !errors.Is(err, client.ErrUnknownOutcome)):
-		r.Fatalf("the delete returned %v and the get of the new tile %v, expected ErrUnknownOutcome and the tile", err, getErr)
-	case putsAgain:
-		r.Require(getError(deleter.DeletePrefix(background, simcluster.Bucket, "gone/", time.Time{})))
+	case putsAgain && getErr != nil:
+		r.Fatalf("the delete returned %v and the get of the new tile %v, expected the tile", err, getErr)
+	case killsLeader && !hasLevel3:
+		r.requireErrorIs("the delete at feature level 2", err, client.ErrUnknownOutcome)
 	case err != nil || deletedCount != len(tiles):
 		r.Fatalf("the delete returned %d and %v, expected %d", deletedCount, err, len(tiles))
 	}

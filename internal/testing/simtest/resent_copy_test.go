@@ -12,7 +12,6 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/node"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -105,7 +104,7 @@ func TestOnlyOneRacingAttributeChangePassesItsModificationLimit(t *testing.T) {
 			results := make([]error, len(gateways))
 			sched.RunParallel(r.Main, len(gateways), func(index int) {
 				r.Sleep(time.Duration(index*round) * 100 * time.Microsecond)
-				ctx := router.WithModificationLimit(background, stored.ModifiedAt.UnixMilli())
+				ctx := router.WithWriteOptions(background, &router.WriteOptions{ModificationLimit: stored.ModifiedAt.UnixMilli()})
 				results[index] = getError(gateways[index].SetAttributes(ctx, simcluster.Bucket, "slide/0", client.Attributes{Expires: fmt.Sprint(index)}, client.Condition{}))
 			})
 			if results[0] != nil && results[1] != nil || !errors.Is(errors.Join(results...), client.ErrConditionFailed) {
@@ -118,8 +117,8 @@ func TestOnlyOneRacingAttributeChangePassesItsModificationLimit(t *testing.T) {
 // The source of a CopyObject can change between two copies of the request.
 func TestCopyWithANonceIsDetectedWithOtherContent(t *testing.T) {
 	runResendTrial(t, func(r *trial, gateway *client.Client, _ func() context.Context) {
-		r.Require(errors.Join(putZeroObject(r.newNonceCall(1), gateway, 100, client.Condition{}), r.observer.deleteTiles(background, "slide/0")))
-		r.requireErrorIs("the second copy", putZeroObject(r.newNonceCall(1), gateway, 200, client.Condition{}), client.ErrUnknownOutcome)
+		r.Require(errors.Join(putZeroObject(r.newSDKAttempt("a", 1), gateway, 100, client.Condition{}), r.observer.deleteTiles(background, "slide/0")))
+		r.requireErrorIs("the second copy", putZeroObject(r.newSDKAttempt("a", 1), gateway, 200, client.Condition{}), client.ErrUnknownOutcome)
 	})
 }
 
@@ -148,21 +147,23 @@ func TestCopyWithANonceIsDetectedAfterASplit(t *testing.T) {
 	})
 }
 
-// The change log keeps two generations, each of at least one minute and 1,024 changes.
-func TestKnownBugCopyOfAForgottenConditionalPutFailsItsCondition(t *testing.T) {
-	knownbug.ExpectFailure(t, "the second copy returned .*condition.*, expected", func(t *testing.T) {
+// The history keeps five generations of five minutes.
+func TestCopyOfAForgottenConditionalPutDoesNotFailItsCondition(t *testing.T) {
+	t.Parallel()
+	for _, roundCount := range []int{1, 6} {
 		runResendTrial(t, func(r *trial, gateway *client.Client, newCopy func() context.Context) {
 			ifAbsent := client.Condition{IfAbsent: true}
 			r.Require(putZeroObject(newCopy(), gateway, 100, ifAbsent))
-			for generation := range 3 {
-				tiles := make([]client.Tile, 1024)
+			for generation := range roundCount {
+				tiles := make([]client.Tile, 256)
 				for index := range tiles {
 					tiles[index] = r.newTile(fmt.Sprintf("other/%d-%d", generation, index), 100)
 				}
+				r.Sleep(min(time.Duration(generation), 1) * 5 * time.Minute)
 				r.Require(r.observer.putTiles(background, tiles...))
-				r.Sleep(time.Minute)
 			}
+			r.Sleep(time.Minute)
 			r.requireErrorIs("the second copy", putZeroObject(newCopy(), gateway, 100, ifAbsent), client.ErrUnknownOutcome)
 		})
-	})
+	}
 }

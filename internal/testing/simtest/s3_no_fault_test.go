@@ -9,7 +9,6 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/testing/faulttest/history"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -80,13 +79,11 @@ func TestChangesOfOtherKeysRefuseNoDelayedWrite(t *testing.T) {
 }
 
 // A signature is valid for 15 minutes.
-func TestKnownBugChangesOfOtherKeysRefuseLongDelayedWrite(t *testing.T) {
+func TestChangesOfOtherKeysDoNotRefuseLongDelayedWrite(t *testing.T) {
 	t.Parallel()
 	for sender := range delayedSenders {
 		t.Run(sender, func(t *testing.T) {
-			knownbug.ExpectFailure(t, "of the unchanged key", func(t *testing.T) {
-				checkDelayedWritesOfUnchangedKeys(t, sender, 14*time.Minute)
-			})
+			checkDelayedWritesOfUnchangedKeys(t, sender, 14*time.Minute)
 		})
 	}
 }

@@ -5,22 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/testing/faulttest/history"
+	"stripeseal/internal/testing/simcluster"
 )
 
 const (
 	// minVisibleHoldTime exceeds the 1.1 s within which a held request is identical to a new one.
 	minVisibleHoldTime = 1200 * time.Millisecond
 	s3CallerCount      = 3
-
-	// Each of these enables a check that fails because of an entry of docs/known-issues.md.
-	checksSDKRetries               = false
-	checksConditionsOfCopies       = false
-	checksHiddenCloseWithFastClock = false
 )
 
 // errNoResponse is the outcome of a call whose caller has learned nothing.
@@ -29,9 +27,8 @@ var errNoResponse = fmt.Errorf("%w: %w", client.ErrUnknownOutcome, context.Cance
 // startS3Callers starts callers whose requests are held, resent and retried on their way to two gateways.
 func (w *workload) startS3Callers() {
 	w.gateways = []*caller{w.newCaller("gateway:2"), w.newCaller("gateway:3")}
-	behaviors := []func(*s3Call){(*s3Call).abandonInProxy, (*s3Call).resendByProxy, (*s3Call).writeWithTicket}
-	if checksSDKRetries {
-		behaviors = append(behaviors, (*s3Call).retryBySDK)
+	behaviors := []func(*s3Call){
+		(*s3Call).abandonInProxy, (*s3Call).resendByProxy, (*s3Call).writeWithTicket, (*s3Call).retryBySDK,
 	}
 	for range s3CallerCount {
 		w.startLoop(w.observer, time.Second, func(context.Context, *caller) {
@@ -126,19 +123,13 @@ func (c *s3Call) holdRequest(minAge time.Duration) {
 	}
 }
 
-// mayHideClose reports whether a write must be stopped although only time shows that its caller has left.
-func (w *workload) mayHideClose() bool {
-	return checksHiddenCloseWithFastClock || w.coverage[fastClockEvent] == 0
-}
-
 // abandonInProxy gives up on a request that a proxy delivers after a later write.
 func (c *s3Call) abandonInProxy() {
 	c.Sleep(c.drawDuration(2 * time.Second))
 	c.recordOutcome("abandoned signed write", errNoResponse)
 	c.overtakeCall()
-	if c.holdRequest(minVisibleHoldTime); c.mayHideClose() {
-		_ = c.sendRequest(c.request)
-	}
+	c.holdRequest(minVisibleHoldTime)
+	_ = c.sendRequest(c.request)
 }
 
 // resendByProxy is a call whose proxy loses the response and sends the same bytes again.
@@ -148,9 +139,7 @@ func (c *s3Call) resendByProxy() {
 		minAge = minVisibleHoldTime
 	}
 	c.repeatRequest("resent write", func() error {
-		if c.holdRequest(minAge); !c.mayHideClose() {
-			return errNoResponse
-		}
+		c.holdRequest(minAge)
 		return c.sendRequest(c.request)
 	})
 }
@@ -158,11 +147,21 @@ func (c *s3Call) resendByProxy() {
 // retryBySDK is a call whose SDK gets no response, and signs the request again with the same invocation ID.
 func (c *s3Call) retryBySDK() {
 	c.request.invocationID = c.drawCallID()
+	// Feature level 2 loses an invocation ID in a restart or a split.
+	isRunning := func(machine *simcluster.Machine) bool { return machine.Node != nil }
+	if slices.ContainsFunc(c.Machines, lacksLevel3) || !slices.ContainsFunc(c.Machines, isRunning) {
+		c.resendByProxy()
+		return
+	}
 	c.repeatRequest("retried write", func() error {
 		c.holdRequest(0)
 		c.request = c.signRequest(c.request)
 		return c.sendRequest(c.request)
 	})
+}
+
+func lacksLevel3(machine *simcluster.Machine) bool {
+	return machine.Node != nil && !machine.Node.Agent.GetMap().HasLevel(clustermap.Level3)
 }
 
 // repeatRequest loses the first response. The application gets that of the last call of sendAgain.
@@ -178,8 +177,7 @@ func (c *s3Call) repeatRequest(api string, sendAgain func() error) {
 	served.Wait(background, c.Main, sched.Forever)
 	// A refusal for overload or an outage describes only the request that gets it.
 	outcome := classifyError(err)
-	if c.hasFaults && outcome == history.Refused ||
-		!checksConditionsOfCopies && (outcome == history.ConditionFailed || outcome == history.NotFound) {
+	if c.hasFaults && outcome == history.Refused {
 		err = errNoResponse
 	}
 	c.recordOutcome(api, err)

@@ -238,7 +238,7 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	gateway.process.Pause()
 	timeout := w.drawDuration(500 * time.Millisecond)
 	w.Sleep(timeout)
-	remote.hasLeft, remote.isBehindProxy = true, (timeout >= minCallerTimeout || w.drawBool(0.5)) && w.mayHideClose()
+	remote.hasLeft, remote.isBehindProxy = true, timeout >= minCallerTimeout || w.drawBool(0.5)
 	var recorded sched.Event
 	outcome := err
 	recordPut := func() {

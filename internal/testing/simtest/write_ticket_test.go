@@ -42,7 +42,7 @@ func (w ticketWrite) sendCopy(isResolving bool) error {
 	request := &router.TicketRequest{Ticket: w.ticket, IsResolving: isResolving}
 	remote := w.newSignedCaller(0)
 	remote.timing.StartedAt, remote.timing.Deadline = w.Main.Now()-5*time.Second, w.Main.Now()+time.Hour
-	ctx := router.WithTicketRequest(router.WithCaller(context.Background(), remote), func() *router.TicketRequest { return request })
+	ctx := router.WithTicket(router.WithCaller(context.Background(), remote), request)
 	return getError(w.gateway.Put(ctx, scratchBucket, w.source))
 }
 
@@ -69,7 +69,7 @@ func TestWriteWithTicketSucceedsWithASlowClock(t *testing.T) {
 		r.Require(getError(r.dialWriter("writer:2").Put(background, scratchBucket, r.newTile(ticketKey, 100))))
 		gateway := r.Dial(r.Main, "writer:1")
 		request := &router.TicketRequest{Ticket: r.issueTicket(gateway)}
-		ctx := router.WithTicketRequest(router.WithCaller(background, r.newSignedCaller(time.Minute)), func() *router.TicketRequest { return request })
+		ctx := router.WithTicket(router.WithCaller(background, r.newSignedCaller(time.Minute)), request)
 		r.Require(getError(gateway.Put(ctx, scratchBucket, r.newTile(ticketKey, 100))))
 	})
 }
@@ -118,7 +118,7 @@ func TestCallWithTicketChangesAKeyOnce(t *testing.T) {
 			}
 			// The call's next request has a new ticket, and its write has other keys and another method.
 			renewed := r.issueTicket(write.gateway)
-			ctx := router.WithTicketRequest(background, func() *router.TicketRequest { return &router.TicketRequest{Ticket: renewed} })
+			ctx := router.WithTicket(background, &router.TicketRequest{Ticket: renewed})
 			putError := write.gateway.Upload(ctx, scratchBucket, []client.Tile{write.source, r.newTile("slide/2", 100)})[0].Err
 			if _, err := write.gateway.Head(background, scratchBucket, ticketKey); !errors.Is(err, client.ErrNotFound) || !errors.Is(putError, client.ErrUnknownOutcome) {
 				r.Fatalf("the upload returned %v and Head returned %v, expected ErrUnknownOutcome and ErrNotFound", putError, err)
@@ -145,7 +145,7 @@ func TestCopyWithOutdatedTicketReportsEarlierEffect(t *testing.T) {
 					for index := range 12 {
 						tiles = append(tiles, r.newTile(fmt.Sprintf("copied-%d/0", index), 100))
 					}
-					ctx := router.WithTicketRequest(background, func() *router.TicketRequest { return &router.TicketRequest{Ticket: write.ticket} })
+					ctx := router.WithTicket(background, &router.TicketRequest{Ticket: write.ticket})
 					if isApplied {
 						r.Require(write.gateway.Upload(ctx, scratchBucket, tiles)[0].Err)
 					}

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"context"
 	"strings"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -66,18 +65,4 @@ func NewLegalHoldError(hold *clustermap.LegalHold) *Error {
 // IsLegalHoldMessage reports whether message is that of NewLegalHoldError.
 func IsLegalHoldMessage(message string) bool {
 	return strings.HasPrefix(message, legalHoldMessageStart)
-}
-
-type createOnlyKey struct{}
-
-// WithCreateOnly returns a context whose writes get ProtectionCreateOnly while isCreateOnly returns true.
-// A gateway sends with its node's identity, so the leader does not see the credential.
-func WithCreateOnly(ctx context.Context, isCreateOnly func() bool) context.Context {
-	return context.WithValue(ctx, createOnlyKey{}, isCreateOnly)
-}
-
-// IsCreateOnly reports what the function of WithCreateOnly returns, or false.
-func IsCreateOnly(ctx context.Context) bool {
-	isCreateOnly, _ := ctx.Value(createOnlyKey{}).(func() bool)
-	return isCreateOnly != nil && isCreateOnly()
 }

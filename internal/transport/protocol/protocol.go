@@ -133,3 +133,13 @@ func NewError(status Status, format string, arguments ...any) *Error {
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// GetStatus returns the status of an Error, StatusOK for nil, or else StatusUnavailable.
+func GetStatus(err error) Status {
+	if failure, hasStatus := errors.AsType[*Error](err); hasStatus {
+		return failure.Status
+	} else if err != nil {
+		return StatusUnavailable
+	}
+	return StatusOK
+}

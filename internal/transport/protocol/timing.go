@@ -35,8 +35,6 @@ type Timing struct {
 	CallID uint64
 	// SignedAt is X-Amz-Date in Unix seconds, or 0. Version 2 has neither it nor the later fields.
 	SignedAt int64
-	// FenceAge, unless 0, is the time since the gateway received the newest fence of any attempt with this request ID.
-	FenceAge time.Duration
 	// HasTicket means that the call changes each key at most once, and that its first attempt has the fence of its ticket.
 	HasTicket bool
 	// PrecedesTerm means that the receiver has sent a NoTermResponse since the write began, and so all its fences since.
@@ -51,6 +49,11 @@ type Timing struct {
 	MayHaveWaited bool
 	// IsBarrier delays the answer to an empty write until each write that the leader has accepted has its result.
 	IsBarrier bool
+	// InvocationID and IsRetry, which means that the call has had an earlier attempt, are sent from feature level 3 on.
+	// Before that, a write with HasNonce gets the short form of the ID from its RequestID.
+	HasLevel3    bool
+	InvocationID InvocationID
+	IsRetry      bool
 }
 
 // GetCallHash returns the part of the ID that is equal for all copies of a request with Timing.SignedAt or Timing.HasTicket.
@@ -85,10 +88,10 @@ func (t Timing) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, timingVersion), uint64(t.Age)), uint64(t.SignatureAge))
 	buffer = wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.StartedAt)), uint64(t.Deadline)), t.IsLate)
 	buffer = wire.AppendUvarint(buffer, t.CallID)
-	hasDelayFields := t.SignedAfter != 0 || t.MayHaveWaited || t.IsBarrier
+	hasDelayFields := t.SignedAfter != 0 || t.MayHaveWaited || t.IsBarrier || t.HasLevel3
 	hasLastFields := t.HasNonce || t.ModificationLimit != 0 || hasDelayFields
-	if t.SignedAt != 0 || t.FenceAge != 0 || t.HasTicket || t.PrecedesTerm || hasLastFields {
-		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.SignedAt)), uint64(t.FenceAge))
+	if t.SignedAt != 0 || t.HasTicket || t.PrecedesTerm || hasLastFields {
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.SignedAt)), 0)
 		buffer = wire.AppendBool(wire.AppendBool(buffer, t.HasTicket), t.PrecedesTerm)
 	}
 	if hasLastFields {
@@ -97,6 +100,9 @@ func (t Timing) Append(buffer []byte) []byte {
 	if hasDelayFields {
 		buffer = wire.AppendBool(wire.AppendUvarint(buffer, uint64(t.SignedAfter)), t.MayHaveWaited)
 		buffer = wire.AppendBool(buffer, t.IsBarrier)
+	}
+	if t.HasLevel3 {
+		buffer = wire.AppendBool(append(buffer, t.InvocationID[:]...), t.IsRetry)
 	}
 	return buffer
 }
@@ -121,7 +127,7 @@ func readTrailer(reader *wire.Reader) (ticketFence Fence, timing Timing) {
 		StartedAt: time.Duration(reader.Uvarint()), Deadline: time.Duration(reader.Uvarint()), IsLate: reader.Bool(), CallID: reader.Uvarint(),
 	}
 	if reader.Len() > 0 {
-		timing.SignedAt, timing.FenceAge = int64(reader.Uvarint()), time.Duration(reader.Uvarint())
+		timing.SignedAt, _ = int64(reader.Uvarint()), reader.Uvarint()
 		timing.HasTicket, timing.PrecedesTerm = reader.Bool(), reader.Bool()
 	}
 	if reader.Len() > 0 {
@@ -129,6 +135,10 @@ func readTrailer(reader *wire.Reader) (ticketFence Fence, timing Timing) {
 	}
 	if reader.Len() > 0 {
 		timing.SignedAfter, timing.MayHaveWaited, timing.IsBarrier = time.Duration(reader.Uvarint()), reader.Bool(), reader.Bool()
+	}
+	if timing.HasLevel3 = reader.Len() > 0; timing.HasLevel3 {
+		copy(timing.InvocationID[:], reader.Raw(len(timing.InvocationID)))
+		timing.IsRetry = reader.Bool()
 	}
 	return ticketFence, timing
 }

@@ -149,6 +149,9 @@ func (r *WriteRequest) Decode(reader *wire.Reader) {
 		}
 	}
 	r.TicketFence, r.Timing = readTrailer(reader)
+	if !r.Timing.HasLevel3 && r.Timing.HasNonce && !r.Timing.HasTicket {
+		r.Timing.InvocationID = r.ID.GetShortInvocationID()
+	}
 }
 
 // Outcome is the result for one key.
@@ -161,11 +164,17 @@ const (
 	OutcomeConditionFailed
 	// OutcomeUnavailable is a tile that exists but cannot be read now.
 	OutcomeUnavailable
-	// OutcomeDeferred is a read that did not fit the response. The client asks again.
+	// OutcomeDeferred is a read that did not fit the response, or a mutation that was not applied because an earlier
+	// attempt has applied others of its write. The client sends it again.
 	OutcomeDeferred
 	// OutcomeLost is a tile that exists, but whose content a forced recovery could not restore.
 	OutcomeLost
 )
+
+// IsConditionFailure reports whether the current tile has kept a mutation from being applied.
+func (o Outcome) IsConditionFailure() bool {
+	return o == OutcomeConditionFailed || o == OutcomeNotFound
+}
 
 // WriteResponse is the result of a WriteRequest.
 type WriteResponse struct {

@@ -109,7 +109,7 @@ const (
 	MethodUnregister         = Method(133)
 	MethodAttribution        = Method(134)
 	MethodCheckSearch        = Method(135) // asks whether the shard has ended its search for moved tiles
-	MethodReadHistory        = Method(140) // served by any replica
+	MethodReadLevel2History  = Method(140) // served by any replica
 	MethodFindPrefixDelete   = Method(150)
 	MethodListUnreadable     = Method(151)
 	MethodRequireCheckpoint  = Method(152)
@@ -120,6 +120,7 @@ const (
 	MethodForwardCatalogCall = Method(157) // served by any node
 	MethodRelayed            = Method(158) // what a follower makes of a MethodRelay
 	MethodRelayedBulk        = 159 | Bulk
+	MethodReadHistory        = Method(160) // served by any replica
 )
 
 // Packages recovery and checkpoint: 170 to 199. They are JSON, except MethodReadUnlocatedChunk.

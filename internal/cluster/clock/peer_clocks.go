@@ -1,0 +1,202 @@
+package clock
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"stripeseal/internal/base/sched"
+)
+
+// The local monotonic clock can run fast, or stop. A duration on which a late write depends therefore counts only as
+// far as the clocks of two peers confirm it. Without their answers, nothing is confirmed.
+
+const (
+	// Never is before every time of a scheduler.
+	Never = time.Duration(math.MinInt64 / 2)
+	// DriftDivisor bounds the rates of two right clocks: they differ by at most one part in it.
+	DriftDivisor = 1000
+	// A confirmation waits up to resampleTimeout for new samples, which each peer gives at most every minSampleInterval.
+	resampleTimeout   = 250 * time.Millisecond
+	minSampleInterval = 4 * time.Millisecond
+	// From maxSampleCount samples of a peer on, two are at least their age divided by sampleAgeDivisor apart.
+	maxSampleCount   = 160
+	sampleAgeDivisor = 4
+	// baseSampleCount is the number of samples before a time that are compared, because one may have been slow.
+	baseSampleCount = 2
+)
+
+// peerSample says that a peer's clock showed wallTime between two local times.
+type peerSample struct{ wallTime, sentAt, receivedAt time.Duration }
+
+// peerClock is the samples of one peer, oldest first. There is at least one.
+type peerClock struct {
+	address string
+	samples []peerSample
+	// requestedAt is the start of the last call for a confirmation. It is in the future while that call waits to start.
+	requestedAt time.Duration
+	isSampling  bool
+}
+
+func (p *peerClock) getLatest() peerSample { return p.samples[len(p.samples)-1] }
+
+func (p *peerClock) add(added peerSample) {
+	if len(p.samples) > 0 && added.sentAt < p.getLatest().sentAt {
+		return
+	}
+	if len(p.samples) >= maxSampleCount {
+		kept := p.samples[:1]
+		for _, next := range p.samples[1:] {
+			if next.sentAt-kept[len(kept)-1].sentAt >= (added.sentAt-next.sentAt)/sampleAgeDivisor {
+				kept = append(kept, next)
+			}
+		}
+		p.samples = kept
+	}
+	p.samples = append(p.samples, added)
+}
+
+// splitSamples returns the last samples that were requested before localTime, and all later ones.
+func (p *peerClock) splitSamples(localTime time.Duration) (before, after []peerSample) {
+	index := sort.Search(len(p.samples), func(index int) bool { return p.samples[index].sentAt >= localTime })
+	return p.samples[max(index-baseSampleCount, 0):index], p.samples[index:]
+}
+
+// getMinElapsed returns the least time that has passed on the peer's clock between localTime and the latest sample.
+func (p *peerClock) getMinElapsed(localTime time.Duration) (elapsed time.Duration) {
+	before, after := p.splitSamples(localTime)
+	if len(after) == 0 {
+		return 0
+	}
+	for _, base := range after {
+		elapsed = max(elapsed, p.getLatest().wallTime-base.wallTime)
+	}
+	for _, base := range before {
+		// If the local clock has lost time after base, that may have been before localTime.
+		if gap := after[0].receivedAt - base.sentAt; after[0].wallTime-base.wallTime <= gap+gap/DriftDivisor {
+			elapsed = max(elapsed, p.getLatest().wallTime-base.wallTime-(localTime-base.sentAt))
+		}
+	}
+	return elapsed
+}
+
+// getMaxLoss returns the most that the local clock has lost on the peer's between localTime and the latest sample.
+func (p *peerClock) getMaxLoss(localTime time.Duration) time.Duration {
+	loss, latest := sched.Forever, p.getLatest()
+	before, _ := p.splitSamples(localTime)
+	for _, base := range before {
+		if base.receivedAt <= localTime {
+			loss = min(loss, latest.wallTime-base.wallTime-(latest.sentAt-base.receivedAt))
+		}
+	}
+	return loss
+}
+
+// peerClocks is the samples of all peers. Its zero value is ready.
+type peerClocks struct {
+	mutex sync.Mutex
+	peers []*peerClock
+	// callEnded, unless nil, is set when the next call for a confirmation ends.
+	callEnded *sched.Event
+}
+
+func (c *peerClocks) addSample(address string, sample peerSample) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.IndexFunc(c.peers, func(peer *peerClock) bool { return peer.address == address })
+	if index < 0 {
+		index, c.peers = len(c.peers), append(c.peers, &peerClock{address: address})
+	}
+	c.peers[index].add(sample)
+}
+
+// getConfirmedBound returns the least upper bound on which wrongClockCount peers agree. It requires the mutex.
+func (c *peerClocks) getConfirmedBound(getBound func(*peerClock) time.Duration) time.Duration {
+	values := slices.Repeat([]time.Duration{sched.Forever}, wrongClockCount)
+	for _, peer := range c.peers {
+		values = append(values, getBound(peer))
+	}
+	slices.Sort(values)
+	return values[wrongClockCount-1]
+}
+
+// confirmBound is getConfirmedBound. While the result is above limit, it waits for one new sample of each peer.
+func (c *Clock) confirmBound(limit time.Duration, getBound func(*peerClock) time.Duration) time.Duration {
+	scheduler, clocks := c.config.Scheduler, &c.peerClocks
+	calledAt := scheduler.Now()
+	for {
+		clocks.mutex.Lock()
+		bound, isPending := clocks.getConfirmedBound(getBound), false
+		for _, peer := range clocks.peers {
+			if bound > limit && !peer.isSampling && peer.requestedAt < calledAt {
+				peer.isSampling, peer.requestedAt = true, max(scheduler.Now(), peer.requestedAt+minSampleInterval)
+				scheduler.Go(func() { c.sampleAgain(peer) })
+			}
+			isPending = isPending || peer.isSampling && calledAt-peer.requestedAt < resampleTimeout
+		}
+		if clocks.callEnded == nil {
+			clocks.callEnded = &sched.Event{}
+		}
+		callEnded, remainingTime := clocks.callEnded, calledAt+resampleTimeout-scheduler.Now()
+		clocks.mutex.Unlock()
+		if bound <= limit || !isPending || remainingTime <= 0 {
+			return bound
+		}
+		callEnded.Wait(context.Background(), scheduler, remainingTime)
+	}
+}
+
+func (c *Clock) sampleAgain(peer *peerClock) {
+	if delay := peer.requestedAt - c.config.Scheduler.Now(); delay > 0 {
+		sched.Sleep(c.config.Scheduler, delay)
+	}
+	_, _, _, _ = readPeerClock(&c.config, peer.address, &c.peerClocks) // A failure confirms nothing.
+	c.peerClocks.mutex.Lock()
+	defer c.peerClocks.mutex.Unlock()
+	peer.isSampling = false
+	if c.peerClocks.callEnded != nil {
+		c.peerClocks.callEnded.Set()
+		c.peerClocks.callEnded = nil
+	}
+}
+
+// ConfirmTime corrects the local time of a past event for what the local clock may have gained since: the event is at
+// least as old as the result says. It samples the peers again unless the result is at most limit.
+func (c *Clock) ConfirmTime(localTime, limit time.Duration) time.Duration {
+	// A sample confirms no time after it, so its result is best when it is first seen.
+	results := map[*peerClock]time.Duration{}
+	confirmed := c.confirmBound(limit, func(peer *peerClock) time.Duration {
+		result := c.config.Scheduler.Now() - peer.getMinElapsed(localTime)
+		if earlier, isKnown := results[peer]; isKnown {
+			result = min(result, earlier)
+		}
+		results[peer] = result
+		return result
+	})
+	return max(localTime, min(confirmed, c.config.Scheduler.Now()))
+}
+
+// ConfirmProgress reports whether the local clock has lost at most maxLoss between localTime and this call.
+func (c *Clock) ConfirmProgress(localTime, maxLoss time.Duration) bool {
+	calledAt := c.config.Scheduler.Now()
+	return maxLoss >= c.confirmBound(maxLoss, func(peer *peerClock) time.Duration {
+		if peer.getLatest().sentAt < calledAt {
+			return sched.Forever
+		}
+		return peer.getMaxLoss(localTime)
+	})
+}
+
+// ConvertAge returns the latest local time of an event whose age another node has measured before receivedAt.
+func ConvertAge(age, receivedAt time.Duration) time.Duration {
+	return receivedAt - age + age.Abs()/DriftDivisor
+}
+
+// GetMinAge returns an age that ConvertAge does not place after since.
+func GetMinAge(since, now time.Duration) time.Duration {
+	age := max(now-since, 0)
+	return age + age/(DriftDivisor-1) + 1
+}

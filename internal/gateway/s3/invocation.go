@@ -1,0 +1,127 @@
+package s3
+
+import (
+	"context"
+	"crypto/md5"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
+)
+
+// This file identifies the attempts of one call, so that only the first has an effect.
+
+// describingHeaderPrefixes select the headers that say what a write stores. They are equal in all attempts of a call.
+var describingHeaderPrefixes = []string{
+	"cache-control", "content-disposition", "content-encoding", "content-language", "content-md5", "content-type", "expires",
+	"if-", "x-amz-checksum-", "x-amz-content-sha256", "x-amz-copy-source", "x-amz-meta",
+}
+
+// identifyWrite follows authorize. The AWS SDKs send a random ID with each call, and number its attempts.
+func (r *request) identifyWrite() error {
+	if r.isRead() {
+		return nil
+	}
+	r.connection.writeOptions = router.WriteOptions{Caller: &r.connection.callerStream, Ticket: r.ticket, IsCreateOnly: r.scope.IsCreateOnly()}
+	current := &r.connection.arrival
+	if sdkID, attempt := r.Headers.Get("amz-sdk-invocation-id"), r.Headers.Get("amz-sdk-request"); sdkID != "" {
+		current.invocationID, current.isRetry = r.deriveInvocationID(sdkID), !isFirstAttempt(attempt)
+		current.signatureHash ^= uint32(xxh3.HashStringSeed(attempt, current.invocationID.GetShortID()))
+		return nil
+	}
+	// Without an ID, two calls in one second can have the same bytes. Behind a proxy, the second is more likely a copy.
+	isProxied := !r.exchange.Request.Header.IsHTTP11() || r.Headers.Has("via") || r.Headers.Has("x-forwarded-for")
+	current.hasNonce = isProxied && current.signedAt != 0
+	return nil
+}
+
+// isFirstAttempt parses amz-sdk-request, such as "attempt=1; max=3".
+func isFirstAttempt(header string) bool {
+	for field := range strings.SplitSeq(header, ";") {
+		if strings.TrimSpace(field) == "attempt=1" {
+			return true
+		}
+	}
+	return false
+}
+
+// deriveInvocationID limits an SDK's ID to one credential and one request, so that no other write can pass for its retry.
+func (r *request) deriveInvocationID(sdkID string) protocol.InvocationID {
+	// A sum does not depend on the order of the fields.
+	var fieldHash uint64
+	for _, header := range r.Headers {
+		if slices.ContainsFunc(describingHeaderPrefixes, func(prefix string) bool { return strings.HasPrefix(header.Name, prefix) }) {
+			fieldHash += xxh3.HashStringSeed(header.Value, xxh3.HashString(header.Name))
+		}
+	}
+	for _, parameter := range r.Query {
+		if !strings.HasPrefix(parameter.Name, "X-Amz-") {
+			fieldHash += xxh3.HashStringSeed(parameter.Value, ^xxh3.HashString(parameter.Name))
+		}
+	}
+	description := make([]byte, 0, 256)
+	for _, field := range [...]string{r.authorization.AccessKey, sdkID, r.Method, r.bucket, r.key} {
+		description = wire.AppendBytes(description, field)
+	}
+	return protocol.NewInvocationID(wire.AppendUint64(description, fieldHash))
+}
+
+// startStep returns the context for the next write of a tar upload, which has tiles unless it is a large entry. An
+// unsigned archive has no digest in its headers, so the step depends on the content.
+func (e *extraction) startStep(tiles []client.Tile) context.Context {
+	current := e.request.connection
+	e.lastStep++
+	if current.writeOptions.GetInvocationID().IsSet() {
+		for _, tile := range tiles {
+			e.lastStep = xxh3.HashSeed(tile.Data, xxh3.HashStringSeed(tile.Key, e.lastStep))
+		}
+	}
+	return router.WithStep(current.ctx, e.lastStep)
+}
+
+// findEarlierCopy returns the result of an earlier attempt of a CopyObject, or else cause, for which this one has failed.
+func (r *request) findEarlierCopy(source copySource, cause error) (client.Info, error) {
+	ctx, store := r.connection.ctx, r.server.store
+	stored, err := store.Head(ctx, r.bucket, r.key)
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return stored, err
+	}
+	// A change of attributes is logged without an MD5.
+	var digest, anyDigest [md5.Size]byte
+	if source.bucket != r.bucket || source.key != r.key {
+		digest = stored.MD5
+	}
+	copiedAt, err := store.FindEarlierAttempt(ctx, r.bucket, r.key, digest)
+	if err == nil && copiedAt.IsZero() && digest != anyDigest {
+		copiedAt, err = store.FindEarlierAttempt(ctx, r.bucket, r.key, anyDigest)
+	}
+	switch {
+	case err != nil:
+		return stored, err
+	case copiedAt.IsZero():
+		return stored, cause
+	case !copiedAt.Equal(stored.ModifiedAt):
+		return stored, newError(http.StatusInternalServerError, "InternalError", "an earlier attempt has made the copy, but the key has changed since")
+	}
+	return stored, nil
+}
+
+// findEarlierCompletion describes the object that an earlier attempt has made of parts, or returns client.ErrNoSuchUpload.
+func (r *request) findEarlierCompletion(parts []completedPart) (client.Info, error) {
+	digest, isValid := combineETags(parts)
+	if !isValid {
+		return client.Info{}, client.ErrNoSuchUpload
+	}
+	completedAt, err := r.server.store.FindEarlierAttempt(r.connection.ctx, r.bucket, r.key, digest)
+	if err == nil && completedAt.IsZero() {
+		err = client.ErrNoSuchUpload
+	}
+	return client.Info{MD5: digest, ModifiedAt: completedAt}, err
+}

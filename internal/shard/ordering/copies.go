@@ -1,0 +1,131 @@
+package ordering
+
+import (
+	"slices"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/writehistory"
+	"stripeseal/internal/transport/protocol"
+)
+
+// An SDK or a proxy that loses a response sends its request again, and the caller sees only the answer to that copy.
+//
+//   - A copy with a known protocol.InvocationID gets the result of the first one.
+//   - Any other request that may be a copy gets an answer that means "no effect" only if the history is complete, and has
+//     no change by the same signature or ticket. Otherwise it gets errPossibleCopy.
+
+var errPossibleCopy = protocol.NewError(protocol.StatusPossibleCopy,
+	"the request was not applied now, but an earlier copy of it, as from a retry or a proxy, may have been")
+
+// findCopies is writehistory.History.FindCopies, once the accepted copies of the write are applied.
+func (o *Orderer) findCopies(write *Write) []writehistory.Copy {
+	origin := write.GetIdentity()
+	if !origin.IsIdentified() {
+		return nil
+	}
+	o.term.Sequencer.WaitForWrites(func(earlier *sequencer.WritePrecondition) bool {
+		other := earlier.GetIdentity()
+		return origin.CallHash != 0 && other.CallHash == origin.CallHash ||
+			origin.InvocationID.IsSet() && other.InvocationID.Matches(origin.InvocationID)
+	})
+	return o.history.FindCopies(&origin, write.Keys)
+}
+
+// findFirstResult returns the result of an earlier attempt of the write's call, or errPossibleCopy, or neither if the
+// write may be applied. A key that no attempt has reached has protocol.OutcomeDeferred.
+func (o *Orderer) findFirstResult(write *Write) (*state.WriteResult, error) {
+	if !write.Timing.InvocationID.IsSet() {
+		return nil, o.checkCallHash(write)
+	}
+	copies := o.findCopies(write)
+	if copies == nil {
+		return nil, o.checkUnknownInvocation(write)
+	}
+	result := &state.WriteResult{Outcomes: slices.Repeat([]protocol.Outcome{protocol.OutcomeDeferred}, len(copies))}
+	for index, found := range copies {
+		if !found.IsFound {
+			continue
+		}
+		// The response to a CopyObject describes the content that this attempt has read.
+		hasOtherContent := !found.MayHaveContent(writehistory.HashContent(write.Mutations)) ||
+			found.IsReplaced && write.Mutations[index].Kind == protocol.MutationSetAttributes
+		if found.Outcome == protocol.OutcomeOK && (hasOtherContent || !found.HasInvocationID) {
+			return nil, errPossibleCopy
+		}
+		result.Outcomes[index], result.ModifiedAt = found.Outcome, found.ModifiedAt
+	}
+	return result, nil
+}
+
+// checkUnknownInvocation returns errPossibleCopy if the history may have missed an earlier attempt of the write.
+func (o *Orderer) checkUnknownInvocation(write *Write) error {
+	if write.Timing.IsRetry {
+		now, err := o.term.ReadClusterTime()
+		if err != nil {
+			return err
+		}
+		if o.history.MayHaveForgotten(write.Timing.InvocationID, now.Timestamp) {
+			return errPossibleCopy
+		}
+	}
+	return o.checkHistoryStart(write)
+}
+
+// checkCallHash returns errPossibleCopy if the write has a ticket or a unique signature that has changed one of its keys.
+func (o *Orderer) checkCallHash(write *Write) error {
+	// One request can repeat a change in an internal bucket.
+	if !write.Timing.HasTicket && (!write.Timing.HasNonce || tile.IsInternalBucket(write.Bucket)) {
+		return nil
+	}
+	for _, found := range o.findCopies(write) {
+		// A write that repeats the last change of its key undoes nothing.
+		if found.IsFound && write.Timing.HasTicket || found.IsReplaced && found.MayHaveContent(writehistory.HashContent(write.Mutations)) {
+			return errPossibleCopy
+		}
+	}
+	return o.checkHistoryStart(write)
+}
+
+// checkNoCopy returns errPossibleCopy if a write that has had no effect may be the copy of one that has.
+// isHistoryComplete means that the history has each change of its keys since it was signed, or since its ticket.
+func (o *Orderer) checkNoCopy(write *Write, isHistoryComplete bool) error {
+	isCopy := func(found writehistory.Copy) bool {
+		return found.IsFound && found.Outcome == protocol.OutcomeOK && found.MayHaveContent(writehistory.HashContent(write.Mutations))
+	}
+	if !isHistoryComplete || slices.ContainsFunc(o.findCopies(write), isCopy) {
+		return errPossibleCopy
+	}
+	return nil
+}
+
+// reviewFailure takes the result of a write that a change of its keys may have made fail. That change may be its own.
+func (o *Orderer) reviewFailure(write *Write, result state.WriteResult, cause error) (state.WriteResult, error) {
+	timing, status := &write.Timing, protocol.GetStatus(cause)
+	hasFailedCondition := cause == nil && len(write.Keys) == 1 && slices.ContainsFunc(result.Outcomes, protocol.Outcome.IsConditionFailure)
+	var err error
+	switch {
+	case len(write.Keys) == 0:
+	case timing.HasTicket && status == protocol.StatusFenceExpired:
+		isComplete := !o.hasChangeAfter(write.Keys, write.Fence, writehistory.Summarized)
+		err = o.checkNoCopy(write, isComplete)
+	case timing.HasTicket, status != protocol.StatusDelayed && !hasFailedCondition:
+	case timing.InvocationID.IsSet():
+		var first *state.WriteResult
+		if first, err = o.findFirstResult(write); first != nil && !slices.Equal(first.Outcomes, result.Outcomes) {
+			return *first, nil
+		}
+		if err == nil && !o.hasHistorySinceSignature(write) {
+			err = errPossibleCopy
+		}
+	// A request with a fresh signature may be a second call with the same bytes.
+	case hasFailedCondition && (!timing.HasNonce && !timing.HasOldSignature() || tile.IsInternalBucket(write.Bucket)):
+	case timing.SignedAt != 0:
+		err = o.checkNoCopy(write, o.hasHistorySinceSignature(write))
+	}
+	if err != nil {
+		return state.WriteResult{}, err
+	}
+	return result, cause
+}

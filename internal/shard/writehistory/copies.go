@@ -1,0 +1,83 @@
+package writehistory
+
+import (
+	"slices"
+	"time"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/transport/protocol"
+)
+
+// Copy is the result that another attempt of a call has had for one key.
+type Copy struct {
+	IsFound bool
+	// HasInvocationID is false if only the call hashes are equal, which those of two calls can be.
+	HasInvocationID bool
+	Outcome         protocol.Outcome
+	ModifiedAt      int64
+	// IsReplaced means that the key has changed since.
+	IsReplaced  bool
+	contentHash uint32
+}
+
+// MayHaveContent compares the copy with a result of HashContent.
+func (c Copy) MayHaveContent(contentHash uint32) bool {
+	return c.contentHash == contentHash || c.contentHash == 0 || contentHash == 0
+}
+
+// FindCopies looks for the writes of keys with the InvocationID of origin, or else for the changes with its CallHash.
+// It returns an element for each key, or nil if there is no copy.
+func (h *History) FindCopies(origin *Origin, keys []tile.RoutingKey) (copies []Copy) {
+	if !origin.IsIdentified() {
+		return nil
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for index, key := range keys {
+		var found Copy
+		if origin.InvocationID.IsSet() {
+			found = h.findCopy(hashKey(key), origin.InvocationID.GetShortID(), origin.InvocationID)
+		}
+		if !found.IsFound && origin.CallHash != 0 {
+			found = h.findCopy(hashKey(key), uint64(origin.CallHash), protocol.InvocationID{})
+		}
+		if found.IsFound {
+			if copies == nil {
+				copies = make([]Copy, len(keys))
+			}
+			copies[index] = found
+		}
+	}
+	return copies
+}
+
+// findCopy requires the mutex.
+func (h *History) findCopy(keyHash, callID uint64, id protocol.InvocationID) Copy {
+	for _, log := range [...]Log{PutLog, TombstoneLog} {
+		for _, searched := range slices.Backward(h.listDetailed(log)) {
+			index := searched.getIndex()
+			key, write := index.getKey(index.numbers[hashAttempt(keyHash, callID)])
+			if key == nil || key.keyHash != keyHash || id.IsSet() && !id.Matches(write.InvocationID) {
+				continue
+			}
+			search := changeSearch{history: h, query: &Query{}}
+			lastPut, _ := search.addChanges(PutLog, keyHash)
+			lastTombstone, _ := search.addChanges(TombstoneLog, keyHash)
+			isReplaced := getLaterPosition(lastPut, lastTombstone).IsAfter(write.Position)
+			return Copy{true, id.IsSet(), key.outcome, write.ModifiedAt, isReplaced, write.ContentHash}
+		}
+	}
+	return Copy{}
+}
+
+// MayHaveForgotten reports whether FindCopies may miss a write with id, because it has been summarized. now is in cluster time.
+func (h *History) MayHaveForgotten(id protocol.InvocationID, now time.Time) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	hasFingerprint := func(summarized *generation) bool {
+		_, isFound := slices.BinarySearch(summarized.fingerprints, uint32(id.GetShortID()))
+		return isFound
+	}
+	return slices.ContainsFunc(h.logs[PutLog], hasFingerprint) || slices.ContainsFunc(h.logs[TombstoneLog], hasFingerprint) ||
+		h.summary.invocationsForgottenAt > now.Add(-minRetryWindow).UnixMilli()
+}
