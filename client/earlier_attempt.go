@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
 )
@@ -20,7 +21,13 @@ func (c *Client) FindEarlierAttempt(ctx context.Context, bucket, key string, dig
 	if !router.GetWriteOptions(ctx).IsCopyDetectable() {
 		return time.Time{}, nil
 	}
-	info, err := c.Put(ctx, bucket, Tile{Key: key, MD5: &digest, Condition: Condition{IfMD5: &protocol.CopyProbeMD5}})
+	query := Tile{Key: key, MD5: &digest}
+	if c.maps.GetMap().HasLevel(clustermap.Level3) {
+		ctx = router.ChangeWriteOptions(ctx, func(options *router.WriteOptions) { options.Purpose = protocol.PurposeFindCopy })
+	} else {
+		query.Condition.IfMD5 = &protocol.CopyProbeMD5
+	}
+	info, err := c.Put(ctx, bucket, query)
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrConditionFailed) {
 		return time.Time{}, nil
 	}

@@ -20,6 +20,9 @@ import (
 	"stripeseal/internal/transport/protocol"
 )
 
+// errResolved refuses a protocol.PurposeResolve. As with any refusal, Orderer.Finish prefers the result of another attempt.
+var errResolved = protocol.NewError(protocol.StatusInvalid, "the write was not applied, and its attempts are stopped")
+
 // tileWriter serves the writes of one term.
 type tileWriter struct {
 	service *Service
@@ -47,7 +50,7 @@ type committer func(*state.WriteOperation, *sequencer.WritePrecondition) (state.
 
 func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, maxBytes int, commit committer) (codec.Encodable, error) {
 	if len(request.Mutations) == 0 {
-		if request.Timing.IsBarrier {
+		if request.Purpose == protocol.PurposeBarrier {
 			w.term.Sequencer.WaitForWrites(func(*sequencer.WritePrecondition) bool { return true })
 		}
 		return &protocol.WriteResponse{ModifiedAt: int64(w.term.Now())}, nil
@@ -67,6 +70,9 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 func (w *tileWriter) runStages(
 	sender caller, request *protocol.WriteRequest, write *ordering.Write, maxBytes int, commit committer,
 ) (none state.WriteResult, err error) {
+	if request.Purpose == protocol.PurposeResolve {
+		return none, errResolved
+	}
 	if err := validateWrite(request, sender.clusterMap.Settings.GetMaxTileSize(), maxBytes); err != nil {
 		return none, err
 	}

@@ -35,18 +35,17 @@ type Caller interface {
 type CallerTiming struct {
 	// The call began by StartedAt. After Deadline, the caller may have given up behind an open connection.
 	StartedAt, Deadline time.Duration
-	// SignatureAge and SignedAt are as in protocol.Timing.
+	// SignatureAge and SignedAt are as in protocol.Signature.
 	SignatureAge time.Duration
 	SignedAt     int64
 	// SignatureHash is set with SignedAt.
 	SignatureHash uint32
-	// HasNonce is as in protocol.Timing.
-	HasNonce bool
-	// InvocationID and IsRetry are as in protocol.Timing.
+	// IsSignatureUnique is protocol.Signature.IsUnique.
+	IsSignatureUnique bool
+	// The remaining fields are as in protocol.Call.
 	InvocationID protocol.InvocationID
 	IsRetry      bool
-	// CallID is protocol.Timing.CallID.
-	CallID uint64
+	ConnectionID uint64
 }
 
 // PrefetchFence caches a recent fence of shard. A batch with a Caller calls it for all its

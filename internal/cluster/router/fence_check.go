@@ -36,7 +36,7 @@ func (w *writeState) waitForBarrier(node *clustermap.Node, term uint64) (bool, e
 	if !w.options.needsBarrier || tile.IsInternalBucket(w.write.Bucket) {
 		return true, nil
 	}
-	clock, err := w.fetchFence(node, [][]byte{protocol.Timing{IsBarrier: true}.Append(nil)})
+	clock, err := w.fetchFence(node, [][]byte{new(w.router.newTrailer(protocol.PurposeBarrier)).Append(nil)})
 	if clock.term != 0 && clock.term != term {
 		w.increaseBackoff()
 	}

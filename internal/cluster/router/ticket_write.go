@@ -82,24 +82,18 @@ func (r *Router) writeWithTicket(ctx context.Context, current *TicketRequest, wr
 	issued, isListed := current.shards[write.Shard]
 	shard := r.maps.GetMap().GetShard(write.Shard)
 	hasSameRange := isListed && shard != nil && hashRange(shard) == issued.rangeHash
-	// A probe is invalid, because its first key is empty. A leader answers it with the result of an attempt
-	// with the same ID, or else refuses it and all attempts with that ID and at most that fence.
-	encodeProbe := func(fence protocol.Fence) [][]byte {
-		probe := protocol.WriteRequest{ID: id, Fence: fence, Bucket: write.Bucket, Mutations: slices.Clone(mutations)}
-		probe.Mutations[0].Key = ""
-		return probe.Encode()
-	}
+	probe := r.newProbe(id, write.Bucket, mutations)
 	switch {
 	case current.IsResolving && issued.fence.Term == 0:
 		return nil, fmt.Errorf("%w: the write ticket has no fence for shard %d", ErrUnknownOutcome, write.Shard)
 	case current.IsResolving:
-		return r.resolveWrite(ctx, write, issued.fence, encodeProbe)
+		return r.resolveWrite(ctx, write, issued.fence, probe)
 	case issued.fence.Term == 0:
 		return nil, errTicketOutdated
 	}
 	// A proxy may have sent an earlier copy of the request, before the split or the failover.
 	resolveEarlierCopy := func() (*wire.Reader, error) {
-		reader, err := r.resolveWrite(ctx, write, issued.fence, encodeProbe)
+		reader, err := r.resolveWrite(ctx, write, issued.fence, probe)
 		if errors.Is(err, ErrNotApplied) {
 			return nil, errTicketOutdated
 		}
@@ -109,7 +103,8 @@ func (r *Router) writeWithTicket(ctx context.Context, current *TicketRequest, wr
 		return resolveEarlierCopy()
 	}
 	encode, bodyCount, isOutdated, hasOtherTerm := write.Encode, 0, false, false
-	write.hasTicket = true
+	attempt := &ticketAttempt{}
+	write.ticket = attempt
 	write.Encode = func(_ protocol.RequestID, fence protocol.Fence) [][]byte {
 		switch bodyCount++; {
 		case fence.Term != issued.fence.Term: // The ticket's fence says nothing about the attempts of another term.
@@ -118,29 +113,50 @@ func (r *Router) writeWithTicket(ctx context.Context, current *TicketRequest, wr
 			return encode(id, issued.fence)
 		case bodyCount == 2:
 			// A leader refuses any old fence, such as that of a slow upload.
-			return append(encode(id, fence), protocol.EncodeTicketFence(issued.fence))
+			*attempt = ticketAttempt{fence: issued.fence}
+			return encode(id, fence)
 		}
-		isOutdated = true
-		return encodeProbe(fence)
+		isOutdated, *attempt = true, ticketAttempt{purpose: probe.Purpose}
+		return encodeProbe(probe, fence)
 	}
 	reader, err := r.Write(ctx, write)
 	if err != nil && hasOtherTerm {
 		return resolveEarlierCopy()
 	}
-	// A probe's refusal is protocol.StatusWrongShard unless the shard has the empty key.
 	if _, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && isOutdated {
 		return nil, errTicketOutdated
 	}
 	return reader, err
 }
 
+// ticketAttempt is the TicketFence and the Purpose of the protocol.WriteTrailer for the last body of a write with a ticket.
+type ticketAttempt struct {
+	fence   protocol.Fence
+	purpose protocol.WritePurpose
+}
+
+// newProbe returns the request that resolves the write with id. See protocol.PurposeResolve.
+func (r *Router) newProbe(id protocol.RequestID, bucket string, mutations []protocol.Mutation) protocol.WriteRequest {
+	probe := protocol.WriteRequest{ID: id, Bucket: bucket, Mutations: mutations, WriteTrailer: r.newTrailer(protocol.PurposeResolve)}
+	if !probe.HasLevel3 {
+		probe.Purpose, probe.Mutations = protocol.PurposeApply, slices.Clone(mutations)
+		probe.Mutations[0].Key = ""
+	}
+	return probe
+}
+
+func encodeProbe(probe protocol.WriteRequest, fence protocol.Fence) [][]byte {
+	probe.Fence = fence
+	return probe.Encode()
+}
+
 // resolveWrite returns the response to an earlier attempt of write, ErrNotApplied or ErrUnknownOutcome.
-func (r *Router) resolveWrite(ctx context.Context, write Write, fence protocol.Fence, encodeProbe func(protocol.Fence) [][]byte) (*wire.Reader, error) {
+func (r *Router) resolveWrite(ctx context.Context, write Write, fence protocol.Fence, probe protocol.WriteRequest) (*wire.Reader, error) {
 	state := r.newRequest(ctx, write.Shard, write.Timeout)
 	// The first probe covers the time since the ticket. The second stops the attempts in flight, whose fences may be newer.
 	for range 2 {
 		// At feature level 2, a leader may simplify the outcomes of a request without a Timing.
-		body := append(prependShardID(write.Shard, encodeProbe(fence)), (&protocol.Timing{CallID: 1}).Append(nil))
+		body := append(prependShardID(write.Shard, encodeProbe(probe, fence)), probe.Append(nil))
 		answer, err := state.sendProbe(write, fence, body)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())

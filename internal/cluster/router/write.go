@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"stripeseal/internal/base/admission"
@@ -51,8 +50,9 @@ type Write struct {
 	Size, MutationCount int
 	// Encode returns a new body with the given ID and fence.
 	Encode func(id protocol.RequestID, fence protocol.Fence) [][]byte
-	// hasTicket means that Encode may substitute another fence, and returns a different body after each rejection.
-	hasTicket bool
+	// ticket is nil unless the write has one. Encode then may substitute another fence, returns a different body after
+	// each rejection, and sets the ticket's fields for that body.
+	ticket *ticketAttempt
 }
 
 // Write applies write at most once, and returns a reader that is positioned after the header.
@@ -71,18 +71,18 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 		if timing.SignedAt != 0 {
 			state.id.SetCallHash(timing.SignatureHash ^ uint32(state.options.Step))
 		}
-		if state.invocationID = state.options.GetInvocationID(); state.invocationID.IsSet() {
+		if id := state.options.GetInvocationID(); id.IsSet() {
 			r.invocationNumber.CompareAndSwap(0, uint32(r.scheduler.Random()))
-			state.id.SetInvocationID(state.invocationID, r.invocationNumber.Add(1))
+			state.id.SetInvocationID(id, r.invocationNumber.Add(1))
 		}
-		if write.MutationCount == 1 && !write.hasTicket {
+		if write.MutationCount == 1 && write.ticket == nil {
 			state.watched = r.watchLeader(write.Shard)
 			defer state.watched.endWrite()
 		}
 	}
 	reader, err := r.writeInWindow(&state)
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
-	if isRefusal && refusal.Status == protocol.StatusDelayed || state.isPossibleCopy && !write.hasTicket {
+	if isRefusal && refusal.Status == protocol.StatusDelayed || state.isPossibleCopy && write.ticket == nil {
 		r.WaitForSlowSigner(ctx)
 	}
 	return reader, err
@@ -118,9 +118,8 @@ type writeState struct {
 	fenceCount     int
 	options        WriteOptions
 	calledAt       time.Duration
-	invocationID   protocol.InvocationID
-	// timing is sent with fence.
-	timing protocol.Timing
+	// trailer is sent with fence.
+	trailer protocol.WriteTrailer
 	// minFence is the fence that the last refusal gave.
 	minFence protocol.Fence
 	// isAmbiguous means that an attempt with fence may have been applied, so fence must not change.
@@ -177,7 +176,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 			continue
 		}
 		hasJustFetched = false
-		if chosen := w.chooseFence(&fences); !w.isAmbiguous && (chosen.Fence != w.fence.Fence || w.write.hasTicket && w.rejectionCount > 0) {
+		if chosen := w.chooseFence(&fences); !w.isAmbiguous && (chosen.Fence != w.fence.Fence || w.write.ticket != nil && w.rejectionCount > 0) {
 			if isReadable, err := w.waitForBarrier(node, chosen.Term); err != nil {
 				return nil, err
 			} else if !isReadable {
@@ -191,7 +190,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 			if err != nil {
 				return nil, err
 			}
-			if isTimed, err := w.setTiming(node, chosen, waitingAt); err != nil {
+			if isTimed, err := w.setTrailer(node, chosen, waitingAt); err != nil {
 				return nil, err
 			} else if !isTimed {
 				continue
@@ -200,10 +199,10 @@ func (w *writeState) run() (*wire.Reader, error) {
 			w.fenceCount++
 			body = prependShardID(w.shardID, w.write.Encode(w.id, w.fence.Fence))
 		}
-		w.timing.HasTicket, w.timing.PrecedesTerm = w.write.hasTicket, !w.isRelayed && w.watched.precedesTerm(node.Address)
+		w.trailer.Timing.PrecedesTerm = !w.isRelayed && w.watched.precedesTerm(node.Address)
 		sentAt := w.router.scheduler.Now()
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
-		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), 0)+w.timeout/2, w.appendTiming(body))
+		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), 0)+w.timeout/2, w.appendTrailer(body))
 		if err == nil && (result.Status == protocol.StatusOK || isFenceRejection(result.Status)) {
 			w.router.link.recordAttempt(w.write.Size, w.router.scheduler.Now()-sentAt)
 		}
@@ -256,12 +255,6 @@ func (w *writeState) getCachedFences(node clustermap.NodeID) (fences fenceCache,
 	return w.shard.fences, (w.shard.leader == node || w.shard.relay == node) && w.shard.isLeaderConfirmed
 }
 
-// hasTiming reports whether the request ends with a protocol.Timing. That of a local caller lets
-// another caller's late write follow this one.
-func (w *writeState) hasTiming() bool {
-	return w.write.Method == rpc.MethodWrite || w.write.Method == rpc.MethodWriteDirect
-}
-
 func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
 	if w.options.Caller == nil {
 		return fences.getLatest()
@@ -290,51 +283,6 @@ func (w *writeState) confirmCaller(since time.Duration) (waitingAt time.Duration
 		return 0, protocol.NewError(protocol.StatusOverloaded, "the write is abandoned: %v", err)
 	}
 	return min(openAt, deadline), w.ctx.Err()
-}
-
-// setTiming prepares the timing for fence. It returns false if node does not lead in the fence's term.
-func (w *writeState) setTiming(node *clustermap.Node, fence fenceSample, waitingAt time.Duration) (bool, error) {
-	if !w.hasTiming() {
-		return true, nil
-	}
-	var timing protocol.Timing
-	if w.options.Caller != nil {
-		known := w.options.Caller.GetTiming()
-		timing = protocol.Timing{SignatureAge: known.SignatureAge, SignedAt: known.SignedAt, CallID: known.CallID, HasNonce: known.HasNonce, IsLate: waitingAt <= fence.receivedAt}
-		timing.MayHaveWaited = known.StartedAt-known.Deadline > protocol.MaxReadDelay
-		timing.HasLevel3, timing.InvocationID, timing.IsRetry = w.router.maps.GetMap().HasLevel(clustermap.Level3), w.invocationID, known.IsRetry
-		timing.HasNonce = w.invocationID.IsSet() || known.HasNonce && timing.HasLevel3
-	}
-	timing.ModificationLimit = w.options.ModificationLimit
-	clock, err := w.readLeaderClock(node, fence.Term, timing.MayBeAbandoned())
-	if err != nil || clock.term != fence.Term {
-		if clock.term != 0 {
-			w.increaseBackoff()
-		}
-		return false, err
-	}
-	_, timing.StartedAt = clock.convertTime(w.calledAt)
-	timing.Deadline, _ = clock.convertTime(waitingAt)
-	if timing.HasOldSignature() {
-		earliestStart, _ := clock.convertTime(w.calledAt)
-		timing.SignedAfter = earliestStart - timing.SignatureAge
-	}
-	w.timing = timing
-	return true, nil
-}
-
-// appendTiming returns the request of the next attempt. An earlier attempt may still be sending body.
-func (w *writeState) appendTiming(body [][]byte) [][]byte {
-	if !w.hasTiming() {
-		return body
-	}
-	calledAt := w.calledAt
-	// A fast local clock would date this call before the deadline of one that was abandoned earlier.
-	if w.router.Clock != nil && w.router.scheduler.Now()-calledAt > maxClockError {
-		calledAt = w.router.Clock.ConfirmTime(calledAt, calledAt+maxClockError)
-	}
-	w.timing.Age = w.router.scheduler.Now() - calledAt
-	return append(slices.Clip(body), w.timing.Append(make([]byte, 0, 56)))
 }
 
 // fetchFence sends an empty write, with trailer unless that is nil. The term of the result is 0, unless node has answered as the leader.

@@ -21,7 +21,8 @@ type WriteOptions struct {
 	// IsCreateOnly gives the write protocol.ProtectionCreateOnly. A gateway sends with its node's identity, so the leader
 	// does not see the credential.
 	IsCreateOnly bool
-	// ModificationLimit is that of the protocol.WriteRequest.
+	// Purpose and ModificationLimit are as in protocol.WriteTrailer.
+	Purpose           protocol.WritePurpose
 	ModificationLimit int64
 
 	// checkFence and needsBarrier are set by WithFenceCheck and WithTargetCheck.
@@ -93,5 +94,5 @@ func (o WriteOptions) GetSignature() (hash uint32, isOld bool) {
 // precedence over a condition that the first copy may have made fail.
 func (o WriteOptions) IsCopyDetectable() bool {
 	hash, isOld := o.GetSignature()
-	return isOld || hash != 0 && o.Caller.GetTiming().HasNonce || o.GetInvocationID().IsSet()
+	return isOld || hash != 0 && o.Caller.GetTiming().IsSignatureUnique || o.GetInvocationID().IsSet()
 }

@@ -23,10 +23,10 @@ type arrival struct {
 	signatureAge  time.Duration
 	signatureHash uint32
 	signedAt      int64
-	// hasNonce is protocol.Timing.HasNonce.
-	hasNonce     bool
-	invocationID protocol.InvocationID
-	isRetry      bool
+	// isSignatureUnique is protocol.Signature.IsUnique.
+	isSignatureUnique bool
+	invocationID      protocol.InvocationID
+	isRetry           bool
 }
 
 // getEarliestArrival bounds the arrival of input that a waiting reader was offered at receivedAt.
@@ -108,7 +108,7 @@ func convertToWallTime(scheduler sched.Scheduler, monotonicTime time.Duration) t
 func (c *callerStream) GetTiming() router.CallerTiming {
 	return router.CallerTiming{
 		StartedAt: c.arrival.readAt, Deadline: c.arrival.earliest + minCallerTimeout,
-		SignatureAge: c.arrival.signatureAge, SignedAt: c.arrival.signedAt, SignatureHash: c.arrival.signatureHash, HasNonce: c.arrival.hasNonce,
-		CallID: c.socket.callID, InvocationID: c.arrival.invocationID, IsRetry: c.arrival.isRetry,
+		SignatureAge: c.arrival.signatureAge, SignedAt: c.arrival.signedAt, SignatureHash: c.arrival.signatureHash, IsSignatureUnique: c.arrival.isSignatureUnique,
+		ConnectionID: c.socket.connectionID, InvocationID: c.arrival.invocationID, IsRetry: c.arrival.isRetry,
 	}
 }

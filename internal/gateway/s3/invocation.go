@@ -38,7 +38,7 @@ func (r *request) identifyWrite() error {
 	}
 	// Without an ID, two calls in one second can have the same bytes. Behind a proxy, the second is more likely a copy.
 	isProxied := !r.exchange.Request.Header.IsHTTP11() || r.Headers.Has("via") || r.Headers.Has("x-forwarded-for")
-	current.hasNonce = isProxied && current.signedAt != 0
+	current.isSignatureUnique = isProxied && current.signedAt != 0
 	return nil
 }
 

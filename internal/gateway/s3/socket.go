@@ -27,8 +27,8 @@ type callerSocket struct {
 	lastArrival arrival
 	// records is nil without TLS.
 	records *recordTracker
-	// callID is router.CallerTiming.CallID of all requests of the connection, which are served in the order of their arrival.
-	callID uint64
+	// connectionID is router.CallerTiming.ConnectionID of all requests of the connection, which are served in the order of their arrival.
+	connectionID uint64
 	// establishedAt is when the kernel completed the TCP handshake. The first Read sets it.
 	establishedAt time.Duration
 	// firstUse registers the socket with processPauses, unless Close comes first.
@@ -49,7 +49,7 @@ func (s *callerSocket) register() {
 	_ = s.Control(func(descriptor uintptr) { s.establishedAt -= getTimeSinceSend(int(descriptor)) }) // Fails only after Close.
 	processPauses.addSocket(s.establishedAt, now)
 	s.inputAfter.Store(int64(s.establishedAt))
-	s.callID = sched.Real{}.Random() | 1
+	s.connectionID = sched.Real{}.Random() | 1
 	s.isRegistered.Store(true)
 }
 

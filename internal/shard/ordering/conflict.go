@@ -50,13 +50,13 @@ func (o *Orderer) resolveConflict(write *Write) (outcome protocol.Outcome, isRes
 }
 
 func exceedsModificationLimit(current *tileindex.Record, write *sequencer.WritePrecondition) bool {
-	return write.Timing.ModificationLimit != 0 && current.Exists && current.Entry.Info.ModifiedAt > write.Timing.ModificationLimit
+	return write.ModificationLimit != 0 && current.Exists && current.Entry.Info.ModifiedAt > write.ModificationLimit
 }
 
 // checkModificationLimit leaves a write whose limit is exceeded to resolveConflict, by returning ErrStaleFence. The log has
 // no such condition, so this covers the writes that are accepted by now, and the write's fence covers the later ones.
 func (o *Orderer) checkModificationLimit(write *Write) error {
-	if write.Timing.ModificationLimit == 0 || len(write.Keys) != 1 {
+	if write.ModificationLimit == 0 || len(write.Keys) != 1 {
 		return nil
 	}
 	o.waitForHistory(write)

@@ -36,7 +36,7 @@ func (o *Orderer) findCopies(write *Write) []writehistory.Copy {
 // findFirstResult returns the result of an earlier attempt of the write's call, or errPossibleCopy, or neither if the
 // write may be applied. A key that no attempt has reached has protocol.OutcomeDeferred.
 func (o *Orderer) findFirstResult(write *Write) (*state.WriteResult, error) {
-	if !write.Timing.InvocationID.IsSet() {
+	if !write.Call.InvocationID.IsSet() {
 		return nil, o.checkCallHash(write)
 	}
 	copies := o.findCopies(write)
@@ -59,14 +59,23 @@ func (o *Orderer) findFirstResult(write *Write) (*state.WriteResult, error) {
 	return result, nil
 }
 
+// answerCopyQuery serves protocol.PurposeFindCopy. Finish reviews its failed condition like any other.
+func (o *Orderer) answerCopyQuery(write *Write) (*state.WriteResult, error) {
+	if first, err := o.findFirstResult(write); first != nil || err != nil {
+		return first, err
+	}
+	failed := slices.Repeat([]protocol.Outcome{protocol.OutcomeConditionFailed}, len(write.Mutations))
+	return new(o.newResolvedResult(failed...)), o.term.ReadInRange(write.shardKeys, func() error { return nil })
+}
+
 // checkUnknownInvocation returns errPossibleCopy if the history may have missed an earlier attempt of the write.
 func (o *Orderer) checkUnknownInvocation(write *Write) error {
-	if write.Timing.IsRetry {
+	if write.Call.IsRetry {
 		now, err := o.term.ReadClusterTime()
 		if err != nil {
 			return err
 		}
-		if o.history.MayHaveForgotten(write.Timing.InvocationID, now.Timestamp) {
+		if o.history.MayHaveForgotten(write.Call.InvocationID, now.Timestamp) {
 			return errPossibleCopy
 		}
 	}
@@ -76,12 +85,12 @@ func (o *Orderer) checkUnknownInvocation(write *Write) error {
 // checkCallHash returns errPossibleCopy if the write has a ticket or a unique signature that has changed one of its keys.
 func (o *Orderer) checkCallHash(write *Write) error {
 	// One request can repeat a change in an internal bucket.
-	if !write.Timing.HasTicket && (!write.Timing.HasNonce || tile.IsInternalBucket(write.Bucket)) {
+	if !write.Call.HasTicket && (!write.Signature.IsUnique || tile.IsInternalBucket(write.Bucket)) {
 		return nil
 	}
 	for _, found := range o.findCopies(write) {
 		// A write that repeats the last change of its key undoes nothing.
-		if found.IsFound && write.Timing.HasTicket || found.IsReplaced && found.MayHaveContent(writehistory.HashContent(write.Mutations)) {
+		if found.IsFound && write.Call.HasTicket || found.IsReplaced && found.MayHaveContent(writehistory.HashContent(write.Mutations)) {
 			return errPossibleCopy
 		}
 	}
@@ -102,16 +111,16 @@ func (o *Orderer) checkNoCopy(write *Write, isHistoryComplete bool) error {
 
 // reviewFailure takes the result of a write that a change of its keys may have made fail. That change may be its own.
 func (o *Orderer) reviewFailure(write *Write, result state.WriteResult, cause error) (state.WriteResult, error) {
-	timing, status := &write.Timing, protocol.GetStatus(cause)
+	status := protocol.GetStatus(cause)
 	hasFailedCondition := cause == nil && len(write.Keys) == 1 && slices.ContainsFunc(result.Outcomes, protocol.Outcome.IsConditionFailure)
 	var err error
 	switch {
 	case len(write.Keys) == 0:
-	case timing.HasTicket && status == protocol.StatusFenceExpired:
+	case write.Call.HasTicket && status == protocol.StatusFenceExpired:
 		isComplete := !o.hasChangeAfter(write.Keys, write.Fence, writehistory.Summarized)
 		err = o.checkNoCopy(write, isComplete)
-	case timing.HasTicket, status != protocol.StatusDelayed && !hasFailedCondition:
-	case timing.InvocationID.IsSet():
+	case write.Call.HasTicket, status != protocol.StatusDelayed && !hasFailedCondition:
+	case write.Call.InvocationID.IsSet():
 		var first *state.WriteResult
 		if first, err = o.findFirstResult(write); first != nil && !slices.Equal(first.Outcomes, result.Outcomes) {
 			return *first, nil
@@ -120,8 +129,8 @@ func (o *Orderer) reviewFailure(write *Write, result state.WriteResult, cause er
 			err = errPossibleCopy
 		}
 	// A request with a fresh signature may be a second call with the same bytes.
-	case hasFailedCondition && (!timing.HasNonce && !timing.HasOldSignature() || tile.IsInternalBucket(write.Bucket)):
-	case timing.SignedAt != 0:
+	case hasFailedCondition && (!write.Signature.IsUnique && !write.Signature.IsOld() || tile.IsInternalBucket(write.Bucket)):
+	case write.Signature.SignedAt != 0:
 		err = o.checkNoCopy(write, o.hasHistorySinceSignature(write))
 	}
 	if err != nil {

@@ -29,15 +29,15 @@ const (
 // correctSignatureAge measures the age of a write's signature in cluster time, if that proves it to be older than
 // its gateway has found. The gateway's clock may have stood still.
 func (o *Orderer) correctSignatureAge(arrived *sequencer.WritePrecondition) {
-	timing := &arrived.Timing
-	if timing.SignedAt == 0 {
+	timing, signature := &arrived.Timing, &arrived.Signature
+	if signature.SignedAt == 0 {
 		return
 	}
 	// sentAt is when the gateway would have sent a write whose signature had no age.
-	sentAt := time.Unix(timing.SignedAt, 0).Add(timing.Age)
-	if now, isKnown := o.term.Clock.Read(); isKnown && now.Elapsed.Sub(sentAt) > max(timing.SignatureAge, protocol.MaxFreshSignatureAge) {
-		arrived.AgeCorrection = now.ClusterTime.Sub(sentAt) - timing.SignatureAge
-		timing.SignatureAge, timing.StartedAt = now.ClusterTime.Sub(sentAt), arrived.ReceivedAt
+	sentAt := time.Unix(signature.SignedAt, 0).Add(timing.Age)
+	if now, isKnown := o.term.Clock.Read(); isKnown && now.Elapsed.Sub(sentAt) > max(signature.Age, protocol.MaxFreshSignatureAge) {
+		arrived.AgeCorrection = now.ClusterTime.Sub(sentAt) - signature.Age
+		signature.Age, timing.StartedAt = now.ClusterTime.Sub(sentAt), arrived.ReceivedAt
 	}
 }
 
@@ -95,7 +95,7 @@ func (o *Orderer) checkLateWrite(write *Write) error {
 	if write.Timing.IsLate {
 		err = checkKeys(write.Timing.Deadline, write.CompareWithDeadline)
 	}
-	if err == nil && write.Timing.HasOldSignature() {
+	if err == nil && write.Signature.IsOld() {
 		err = checkKeys(write.GetSignedAfter(), write.CompareWithSignature)
 	}
 	if err != nil {
@@ -138,7 +138,7 @@ func (o *Orderer) findKeyTimes(query writehistory.Query, mutations []protocol.Mu
 // hasHistorySinceSignature reports whether the history has, in detail, each change of the write's keys since an old
 // signature. A fresh signature needs none.
 func (o *Orderer) hasHistorySinceSignature(write *Write) bool {
-	if !write.Timing.HasOldSignature() {
+	if !write.Signature.IsOld() {
 		return true
 	}
 	times, err := o.findKeyTimes(writehistory.Query{Keys: write.Keys}, nil, write.GetSignedAfter(), writehistory.Summarized)
@@ -174,7 +174,7 @@ func (o *Orderer) SetOrigin(write *state.WriteOperation, precondition *sequencer
 	write.Origin, startedAt = precondition.DescribeLoggedOrigin(o.term.Sequencer)
 	write.Origin.Age = max(min(precondition.Timing.Age, precondition.ReceivedAt-startedAt), 0)
 	arrivedAt, minWaitTime := startedAt+write.Origin.Age, minLoggedWaitTime
-	if len(write.Mutations) > 1 && precondition.Timing.CallID != 0 {
+	if len(write.Mutations) > 1 && precondition.Call.ConnectionID != 0 {
 		minWaitTime = confirmationTolerance // No overwrite can supersede a batch that this one overtakes.
 	}
 	if o.term.Now()-arrivedAt > minWaitTime {

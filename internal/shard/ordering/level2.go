@@ -22,7 +22,7 @@ import (
 // with a fresh signature, and its keys may have changed in that time.
 func (o *Orderer) checkHistoryStart(write *Write) error {
 	since := write.GetStartedAt() - protocol.MaxFreshSignatureAge
-	if write.Timing.HasTicket || !o.history.HasStartedAfter(since) {
+	if write.Call.HasTicket || !o.history.HasStartedAfter(since) {
 		return nil
 	}
 	times, err := o.findKeyTimes(writehistory.Query{Keys: write.Keys}, nil, since, writehistory.BeforeStart)

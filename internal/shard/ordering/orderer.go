@@ -76,22 +76,21 @@ func isOverwrite(mutations []protocol.Mutation) bool {
 
 // Begin waits for the earlier calls that have a key of write. It returns a result if the write must not be applied.
 func (o *Orderer) Begin(write *Write) (*state.WriteResult, error) {
+	if write.Purpose == protocol.PurposeFindCopy {
+		return o.answerCopyQuery(write)
+	}
 	write.IsOverwrite = isOverwrite(write.Mutations)
 	if err := o.running.BeginAttempt(write.WritePrecondition, o.term.Sequencer); err != nil {
 		return nil, err
 	}
-	first, err := o.findFirstResult(write)
-	if first == nil && err == nil && write.Mutations[0].ExpectedMD5 == protocol.CopyProbeMD5 && len(write.Mutations) == 1 {
-		return new(o.newResolvedResult(protocol.OutcomeConditionFailed)), o.term.ReadInRange(write.shardKeys, func() error { return nil })
-	}
-	return first, err
+	return o.findFirstResult(write)
 }
 
 // Check returns an error if the write must not follow the changes before its fence. Its mutations have their final protection.
 func (o *Orderer) Check(write *Write) error {
 	write.IsOverwrite = isOverwrite(write.Mutations)
 	// A ticket is from a time when the caller waited, whatever any clock shows.
-	if write.Timing.MayBeAbandoned() && !write.Timing.HasTicket && write.Fence.Term == o.term.Number {
+	if write.MayBeAbandoned() && !write.Call.HasTicket && write.Fence.Term == o.term.Number {
 		if err := o.checkLateWrite(write); err != nil {
 			return err
 		}

@@ -177,7 +177,7 @@ func (p *Sequencer) recordRefusal(precondition *WritePrecondition) (*Submission,
 	refused.firstSequence = cmp.Or(refused.firstSequence, precondition.arrivalSequence+1)
 	refused.attemptCount++
 	p.refusals.add(precondition.ID, refused, p.GetFence(), p.Scheduler.Now())
-	if precondition.isProbe {
+	if precondition.Purpose == protocol.PurposeResolve {
 		minSequence, _ := p.probes.find(precondition.ID)
 		p.probes.add(precondition.ID, max(minSequence, refused.minSequence), p.GetFence(), p.Scheduler.Now())
 	}

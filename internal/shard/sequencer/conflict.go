@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"stripeseal/internal/base/sched"
-	"stripeseal/internal/transport/protocol"
 )
 
 // supersedes reports whether refused may count as applied just before other, where nothing can observe it.
@@ -20,7 +19,7 @@ func (p *Sequencer) supersedes(other, refused *WritePrecondition) bool {
 	}
 	record, isRecorded := p.refusals.find(refused.ID)
 	return isRecorded && (refused.Timing.PrecedesTerm || other.Fence.Index >= record.firstSequence) &&
-		(other.Timing == protocol.Timing{} || other.loggedStartedAt >= refused.GetStartedAt())
+		other.loggedStartedAt >= refused.GetStartedAt()
 }
 
 // WaitUntilSuperseded reports whether a concurrent write that supersedes a refused write is committed.

@@ -35,12 +35,11 @@ var ErrDelayed = protocol.NewError(protocol.StatusDelayed,
 // NewPrecondition describes a request that has just arrived.
 func NewPrecondition(request *protocol.WriteRequest, current *Sequencer) *WritePrecondition {
 	arrived := &WritePrecondition{
-		ID: request.ID, Fence: request.Fence, Bucket: request.Bucket, Timing: request.Timing,
-		TicketFence: request.TicketFence, isProbe: request.Mutations[0].Key == "",
+		ID: request.ID, Fence: request.Fence, Bucket: request.Bucket, WriteTrailer: request.WriteTrailer,
 		ReceivedAt: current.Scheduler.Now(), arrivalSequence: current.GetFence().Index,
 	}
 	if request.Fence.Term != current.Term && request.Timing != (protocol.Timing{}) {
-		arrived.Timing.StartedAt, arrived.Timing.SignedAfter = arrived.ReceivedAt, 0 // They were on another leader's clock.
+		arrived.Timing.StartedAt, arrived.Signature.SignedAfter = arrived.ReceivedAt, 0 // They were on another leader's clock.
 	}
 	return arrived
 }
@@ -48,7 +47,7 @@ func NewPrecondition(request *protocol.WriteRequest, current *Sequencer) *WriteP
 // GetStartedAt returns a time that is not before the start of the write's call.
 func (g *WritePrecondition) GetStartedAt() time.Duration {
 	// Only such a write has its own reading of this node's clock. A cached one is wrong once either clock has stopped.
-	if g.Timing.MayBeAbandoned() {
+	if g.MayBeAbandoned() {
 		return min(g.ReceivedAt-g.Timing.Age, g.Timing.StartedAt)
 	}
 	return g.ReceivedAt - g.Timing.Age
@@ -57,17 +56,17 @@ func (g *WritePrecondition) GetStartedAt() time.Duration {
 // GetSignedAfter returns the earliest time at which a call with an old signature may have been signed. GetStartedAt
 // alone gives a time that is too late by the write's transit to this node.
 func (g *WritePrecondition) GetSignedAfter() time.Duration {
-	signedAfter := g.GetStartedAt() - g.Timing.SignatureAge
-	if g.Timing.SignedAfter != 0 {
-		return min(signedAfter, g.Timing.SignedAfter)
+	signedAfter := g.GetStartedAt() - g.Signature.Age
+	if g.Signature.SignedAfter != 0 {
+		return min(signedAfter, g.Signature.SignedAfter)
 	}
 	return signedAfter
 }
 
 // GetIdentity returns the fields of the write's origin that are equal in its copies.
 func (g *WritePrecondition) GetIdentity() writehistory.Origin {
-	origin := writehistory.Origin{InvocationID: g.Timing.InvocationID}
-	if (!origin.InvocationID.IsSet() || !g.Timing.HasLevel3) && (g.Timing.HasTicket || g.Timing.SignedAt != 0) {
+	origin := writehistory.Origin{InvocationID: g.Call.InvocationID}
+	if (!origin.InvocationID.IsSet() || !g.HasLevel3) && (g.Call.HasTicket || g.Signature.SignedAt != 0) {
 		origin.CallHash = max(g.ID.GetCallHash(), 1)
 	}
 	return origin
@@ -76,13 +75,13 @@ func (g *WritePrecondition) GetIdentity() writehistory.Origin {
 // describeOrigin leaves the age unset.
 func (g *WritePrecondition) describeOrigin() writehistory.Origin {
 	origin := g.GetIdentity()
-	origin.SignatureAge, origin.AgeCorrection = g.Timing.SignatureAge, g.AgeCorrection
-	origin.ConnectionID, origin.MayHaveWaited = uint32(g.Timing.CallID), g.Timing.MayHaveWaited
+	origin.SignatureAge, origin.AgeCorrection = g.Signature.Age, g.AgeCorrection
+	origin.ConnectionID, origin.MayHaveWaited = uint32(g.Call.ConnectionID), g.Signature.MayHaveWaited
 	return origin
 }
 
 func (g *WritePrecondition) hasSameConnection(other *writehistory.Origin) bool {
-	return other.ConnectionID != 0 && other.ConnectionID == uint32(g.Timing.CallID)
+	return other.ConnectionID != 0 && other.ConnectionID == uint32(g.Call.ConnectionID)
 }
 
 // CompareWithDeadline is the writehistory.Query.Compare of a late write. A connection keeps its own writes in order.
@@ -96,13 +95,13 @@ func (g *WritePrecondition) CompareWithDeadline(other *writehistory.Origin) (age
 // CompareWithSignature is the writehistory.Query.Compare of a write with an old signature. The writes of one slow clock
 // have ascending dates, and ages that differ only by the rounding of those. They are compared by their dates.
 func (g *WritePrecondition) CompareWithSignature(other *writehistory.Origin) (age time.Duration, isOrdered bool) {
-	difference := other.SignatureAge - g.Timing.SignatureAge
+	difference := other.SignatureAge - g.Signature.Age
 	// A proxy can send a request that it has held after a later one, so only the same request is in order.
 	if g.hasSameConnection(other) && difference.Abs() < time.Millisecond {
 		return sched.Forever, true
 	}
 	// An age that includes a wait shows no slow clock, but pipelined requests of one connection share their wait.
-	isComparable := !other.MayHaveWaited || g.Timing.MayHaveWaited && g.hasSameConnection(other)
+	isComparable := !other.MayHaveWaited || g.Signature.MayHaveWaited && g.hasSameConnection(other)
 	// A leader's correction may be a wait too, so the ages must also agree as the gateways have measured them.
 	difference = max(difference.Abs(), (difference - other.AgeCorrection + g.AgeCorrection).Abs())
 	if isComparable && other.SignatureAge != 0 && difference <= protocol.MaxFreshSignatureAge {
@@ -113,7 +112,7 @@ func (g *WritePrecondition) CompareWithSignature(other *writehistory.Origin) (ag
 
 // canSupersede reports whether the write is an overwrite whose caller still waited after its fence was given out.
 func (g *WritePrecondition) canSupersede() bool {
-	return g.IsOverwrite && !g.Timing.MayBeAbandoned() && g.TicketFence == protocol.Fence{}
+	return g.IsOverwrite && !g.MayBeAbandoned() && g.TicketFence == protocol.Fence{}
 }
 
 // DescribeLoggedOrigin precedes the submission of a write. It returns its origin without an age, and its start. A

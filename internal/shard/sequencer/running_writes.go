@@ -62,7 +62,7 @@ func (r *RunningWrites) find(id protocol.RequestID) int {
 
 // add records the attempt of a gateway's write, and returns the start by which any write is ordered, and its first arrival.
 func (r *RunningWrites) add(arrived *WritePrecondition, termStart time.Duration) (startedAt, receivedAt time.Duration) {
-	if arrived.Timing.CallID == 0 {
+	if arrived.Call.ConnectionID == 0 {
 		return arrived.GetStartedAt(), arrived.ReceivedAt
 	}
 	keys := arrived.Keys
@@ -140,7 +140,7 @@ func (r *RunningWrites) HasOverwrite(key tile.RoutingKey, now time.Duration) boo
 // calls may arrive just after it. It reports whether the attempt must be repeated, since its age omits a long wait.
 func (r *RunningWrites) waitForBacklog(arrived *WritePrecondition, current *Sequencer) (isMisdated bool) {
 	transitTime := arrived.ReceivedAt - arrived.Timing.Age - arrived.Timing.StartedAt
-	if arrived.Timing.CallID == 0 || len(arrived.Keys) > 1 || transitTime < backlogDelay {
+	if arrived.Call.ConnectionID == 0 || len(arrived.Keys) > 1 || transitTime < backlogDelay {
 		return false
 	}
 	current.mutex.Lock()
@@ -173,7 +173,7 @@ func (r *RunningWrites) BeginAttempt(arrived *WritePrecondition, current *Sequen
 		return ErrStaleFence
 	}
 	// The writes that have waited longer for this term may still be on their way.
-	isInBacklog := arrived.Timing.CallID != 0 && arrived.Fence.Term == current.Term && startedAt < current.createdAt+electionBacklogDelay
+	isInBacklog := arrived.Call.ConnectionID != 0 && arrived.Fence.Term == current.Term && startedAt < current.createdAt+electionBacklogDelay
 	if delay := receivedAt + electionBacklogDelay - current.Scheduler.Now(); isInBacklog && delay > 0 {
 		if len(arrived.Keys) == 1 && arrived.IsOverwrite && current.WaitUntilSuperseded(arrived) {
 			return ErrStaleFence

@@ -13,7 +13,10 @@ func TestOverwriteOvertakesConditionalWriteOnlyToSupersedeALateOne(t *testing.T)
 		startedAt := time.Duration(number) * time.Second
 		return &WritePrecondition{
 			ID: protocol.RequestID{number}, Fence: protocol.Fence{Index: 1}, Keys: []tile.RoutingKey{"key"}, IsOverwrite: isOverwrite,
-			ReceivedAt: startedAt, Timing: protocol.Timing{CallID: uint64(number), StartedAt: startedAt, IsLate: isLate},
+			ReceivedAt: startedAt,
+			WriteTrailer: protocol.WriteTrailer{
+				Call: protocol.Call{ConnectionID: uint64(number)}, Timing: protocol.Timing{StartedAt: startedAt, IsLate: isLate},
+			},
 		}
 	}
 	for _, isLate := range []bool{false, true} {

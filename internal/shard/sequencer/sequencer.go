@@ -55,10 +55,8 @@ type WritePrecondition struct {
 	Fence  protocol.Fence
 	Bucket string
 	Keys   []tile.RoutingKey
-	// TicketFence is protocol.WriteRequest.TicketFence. The sequencer checks it against floors and probes, but not against writes.
-	TicketFence protocol.Fence
-	// isProbe marks an invalid request that stops the attempts of a write with a ticket.
-	isProbe bool
+	// The sequencer checks the TicketFence of the trailer against floors and probes, but not against writes.
+	protocol.WriteTrailer
 	// DeletedPrefix is empty, unless the write is a slice of a prefix delete.
 	DeletedPrefix tile.RoutingKey
 	// IsLocalityBatch marks a slice of a prefix delete that has many localities, and so no DeletedPrefix.
@@ -74,10 +72,9 @@ type WritePrecondition struct {
 	lookupSequence, LastChangeSequence uint64
 	// Sequence is that of the write's last acceptance.
 	Sequence uint64
-	// Timing is that of a gateway's write, which reached the leader at ReceivedAt. See delayed_write.go.
-	Timing     protocol.Timing
+	// ReceivedAt is when the write reached the leader. See delayed_write.go.
 	ReceivedAt time.Duration
-	// AgeCorrection is the part of Timing.SignatureAge that the leader has added.
+	// AgeCorrection is the part of Signature.Age that the leader has added.
 	AgeCorrection time.Duration
 	// arrivalSequence is the index of the current fence at ReceivedAt.
 	arrivalSequence uint64

@@ -34,7 +34,7 @@ type Origin struct {
 	InvocationID protocol.InvocationID
 	// CallHash is protocol.RequestID.GetCallHash, or 0 without a signature or a ticket. An InvocationID replaces it at level 3.
 	CallHash uint32
-	// ConnectionID is a part of protocol.Timing.ConnectionID.
+	// ConnectionID is a part of protocol.Call.ConnectionID.
 	ConnectionID uint32
 	// SignatureAge is 0 if it is unknown. AgeCorrection is the part of it that the leader has added.
 	SignatureAge, AgeCorrection time.Duration

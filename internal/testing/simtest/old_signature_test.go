@@ -139,7 +139,7 @@ func TestHeldWriteWithoutEffectDoesNotHideDelete(t *testing.T) {
 				r.Sleep(3 * time.Second)
 				heldDelete, heldPut := release(), release()
 				if !isInProxy {
-					heldPut.timing.CallID = heldDelete.timing.CallID
+					heldPut.timing.ConnectionID = heldDelete.timing.ConnectionID
 				}
 				r.Require(gateway.Delete(router.WithCaller(background, heldDelete), simcluster.Bucket, "slide/0"))
 				r.requireRefusedPut(gateway, heldPut, "slide/0")
@@ -174,7 +174,7 @@ func TestPipelinedWritesWithOldSignaturesSucceed(t *testing.T) {
 		for range 5 {
 			age := r.Main.Now() - signedAt
 			pipelined := r.newSignedCaller(age)
-			pipelined.timing.Deadline, pipelined.timing.CallID = pipelined.timing.Deadline-age, 1
+			pipelined.timing.Deadline, pipelined.timing.ConnectionID = pipelined.timing.Deadline-age, 1
 			r.Require(r.observer.putTiles(router.WithCaller(background, pipelined), r.newTile("slide/0", 100)))
 		}
 	})
@@ -200,13 +200,13 @@ func checkHeldDeleteAtAPausedGateway(t *testing.T, isPipelined bool) {
 		paused := r.newSignedCaller(200*time.Millisecond + pauseTime)
 		paused.timing.Deadline -= pauseTime
 		if isPipelined {
-			paused.timing.CallID = 1
+			paused.timing.ConnectionID = 1
 		}
 		r.Require(r.observer.putTiles(router.WithCaller(background, paused), r.newTile("slide/0", 100)))
 		r.Sleep(300 * time.Millisecond)
 		held := release()
 		if isPipelined {
-			held.timing.Deadline, held.timing.CallID = held.timing.Deadline-pauseTime, 1
+			held.timing.Deadline, held.timing.ConnectionID = held.timing.Deadline-pauseTime, 1
 		}
 		r.requireErrorIs("the abandoned delete", gateway.Delete(router.WithCaller(background, held), simcluster.Bucket, "slide/0"), client.ErrRefused)
 		r.Require(r.observer.headTile(background, "slide/0"))

@@ -37,7 +37,7 @@ type remoteCaller struct {
 
 // newRemoteCaller is the caller of a request that has just arrived on a new connection.
 func newRemoteCaller(scheduler sched.Scheduler, roundTripTime time.Duration) *remoteCaller {
-	timing := router.CallerTiming{StartedAt: scheduler.Now(), Deadline: scheduler.Now() + minWaitingTime, CallID: scheduler.Random() | 1}
+	timing := router.CallerTiming{StartedAt: scheduler.Now(), Deadline: scheduler.Now() + minWaitingTime, ConnectionID: scheduler.Random() | 1}
 	return &remoteCaller{scheduler: scheduler, timing: timing, roundTripTime: roundTripTime}
 }
 

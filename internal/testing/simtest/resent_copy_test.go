@@ -18,7 +18,7 @@ import (
 // newNonceCall returns the context of a request with a fresh signature and the given nonce.
 func (r *trial) newNonceCall(nonce uint32) context.Context {
 	remote := r.newSignedCaller(time.Millisecond)
-	remote.timing.SignedAt, remote.timing.SignatureHash, remote.timing.HasNonce = r.Main.WallTime().Unix(), nonce, true
+	remote.timing.SignedAt, remote.timing.SignatureHash, remote.timing.IsSignatureUnique = r.Main.WallTime().Unix(), nonce, true
 	return router.WithCaller(background, remote)
 }
 

@@ -59,3 +59,9 @@ func (id *RequestID) GetShortInvocationID() (invocationID InvocationID) {
 	copy(invocationID[:shortInvocationIDLength], id[shortInvocationIDOffset:])
 	return invocationID
 }
+
+// GetCallHash returns the part of the ID that is equal for all copies of a request with a header signature or a ticket.
+func (id *RequestID) GetCallHash() uint32 { return binary.LittleEndian.Uint32(id[:]) }
+
+// SetCallHash sets the result of GetCallHash.
+func (id *RequestID) SetCallHash(hash uint32) { binary.LittleEndian.PutUint32(id[:], hash) }

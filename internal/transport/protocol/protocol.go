@@ -52,7 +52,7 @@ const (
 	// ReadOrigin is refusable gets it.
 	StatusRateLimited
 	// StatusPossibleCopy means that the write has no effect, but that another copy of its caller's request may have had one.
-	// Only a write with Timing.SignedAt or Timing.HasTicket gets it.
+	// Only a write with Signature.SignedAt or Call.HasTicket gets it.
 	StatusPossibleCopy
 )
 

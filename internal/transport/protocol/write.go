@@ -108,12 +108,8 @@ type WriteRequest struct {
 	Fence     Fence
 	Bucket    string
 	Mutations []Mutation
-	// TicketFence and Timing are set by Decode. A router appends them to the encoded request.
-	//
-	// TicketFence, unless zero, is an earlier fence of the same term that must hold too. It can be much older than
-	// Fence, because it does not serve to find earlier attempts.
-	TicketFence Fence
-	Timing      Timing
+	// WriteTrailer is set by Decode. A router appends it to the encoded request.
+	WriteTrailer
 }
 
 // Encode returns the request's slices, which alias the mutations' Data.
@@ -148,10 +144,7 @@ func (r *WriteRequest) Decode(reader *wire.Reader) {
 			mutation.Data = reader.Raw(mutation.Info.Size)
 		}
 	}
-	r.TicketFence, r.Timing = readTrailer(reader)
-	if !r.Timing.HasLevel3 && r.Timing.HasNonce && !r.Timing.HasTicket {
-		r.Timing.InvocationID = r.ID.GetShortInvocationID()
-	}
+	r.readTrailer(reader)
 }
 
 // Outcome is the result for one key.
@@ -210,3 +203,12 @@ func (r *WriteResponse) Decode(reader *wire.Reader) {
 		}
 	}
 }
+
+// NoTermResponse follows StatusNotLeader if the node serves no term of the shard. An earlier release omits it.
+type NoTermResponse struct{}
+
+// Encode returns the response's body.
+func (NoTermResponse) Encode() [][]byte { return [][]byte{wire.AppendBool(nil, true)} }
+
+// IsNoTermResponse reports whether the body in reader is a NoTermResponse.
+func IsNoTermResponse(reader *wire.Reader) bool { return reader.Len() > 0 && reader.Bool() }
