@@ -5,141 +5,20 @@ import (
 	"crypto/md5"
 	"errors"
 	"iter"
-	"maps"
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/object"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
 
-const (
-	// An upload whose record has not been renewed for its timeout is abandoned.
-	streamTimeout    = 5 * streamRenewInterval
-	multipartTimeout = 7*24*time.Hour + multipartRenewInterval
-
-	maxQueuedRemovalCount = 4096
-	collectorConcurrency  = 16
-)
-
-// Collector frees the pieces of the objects and uploads that a node's shards have just removed. What it
-// misses is left to SweepUploads. Nodes use it.
-type Collector struct {
-	client *Client
-	signal sched.Signal
-	// postponedFrees limits those that run at a time.
-	postponedFrees *sched.Semaphore
-
-	mutex sync.Mutex
-	queue []removal
-	// overflowPrefixes has, for each bucket, the common prefix of the keys whose removals did not fit queue.
-	overflowPrefixes map[string]string
-	// isPostponed has the uploads whose frees wait for a checkpoint.
-	isPostponed map[uploadRef]bool
-}
-
-type removal struct {
-	uploadRef
-	// isObject is false for the record of an upload.
-	isObject bool
-}
-
-// NewCollector returns a Collector, which needs a task that calls Run.
-func (c *Client) NewCollector() *Collector {
-	return &Collector{
-		client: c, signal: c.scheduler.NewSignal(), postponedFrees: sched.NewSemaphore(c.scheduler, collectorConcurrency),
-		overflowPrefixes: map[string]string{}, isPostponed: map[uploadRef]bool{},
-	}
-}
-
-// NoteRemovals never blocks.
-func (c *Collector) NoteRemovals(removals []tile.RemovedManifest) {
-	for _, removed := range removals {
-		c.addRemoval(removed.Key, removed.Manifest)
-	}
-}
-
-func (c *Collector) addRemoval(routingKey tile.RoutingKey, encodedManifest []byte) {
-	bucket, key := routingKey.Split()
-	removed, err := decodeManifest(encodedManifest)
-	isObject := !tile.IsInternalBucket(bucket)
-	if !isObject {
-		key, _, _ = tile.ParseUploadKey(key)
-	}
-	if err != nil || key == "" || isObject && !removed.hasPieces() {
-		return
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	defer c.signal.Notify()
-	bucket = tile.GetOwnerBucket(bucket)
-	if len(c.queue) < maxQueuedRemovalCount {
-		c.queue = append(c.queue, removal{uploadRef{bucket, key, removed.uploadID}, isObject})
-		return
-	}
-	for previous, isKnown := c.overflowPrefixes[bucket]; isKnown && !strings.HasPrefix(previous, key); {
-		key = key[:len(key)-1]
-	}
-	c.overflowPrefixes[bucket] = key
-}
-
-// Run never returns.
-func (c *Collector) Run() {
-	ctx := context.Background()
-	for c.signal.Wait(ctx, sched.Forever) {
-		c.mutex.Lock()
-		removals, overflowPrefixes := c.queue, c.overflowPrefixes
-		c.queue, c.overflowPrefixes = nil, map[string]string{}
-		c.mutex.Unlock()
-		sched.RunLimited(c.client.scheduler, len(removals), collectorConcurrency, func(index int) {
-			_ = c.collectRemoval(ctx, removals[index]) // A sweep repeats what fails.
-		})
-		for _, bucket := range slices.Sorted(maps.Keys(overflowPrefixes)) {
-			// SweepUploads repeats what fails.
-			_ = c.client.sweepPrefix(ctx, bucket, overflowPrefixes[bucket], c, func(uploadRef, *Info) bool { return false })
-		}
-	}
-}
-
-// collectRemoval closes the upload, whose writer may have crashed after its commit. The removal may
-// not be readable yet, but each write is ordered after that of its own key.
-func (c *Collector) collectRemoval(ctx context.Context, removed removal) error {
-	if err := c.client.closeUpload(ctx, removed.uploadRef); err != nil {
-		return err
-	}
-	return c.client.freeGarbage(ctx, removed.uploadRef, removed.isObject, c)
-}
-
-// SweepUploads is that of Client, but keeps the pieces that a checkpoint may refer to. getCutoff returns the time
-// before which a record is older than its argument.
-func (c *Collector) SweepUploads(ctx context.Context, bucket string, now time.Time, getCutoff func(time.Duration) time.Time) error {
-	return c.client.sweepBucket(ctx, bucket, now, getCutoff, c)
-}
-
-// SweepUploads closes the uploads to bucket that are abandoned at now, and frees all pieces that
-// nothing refers to. now must not be after the cluster time.
-func (c *Client) SweepUploads(ctx context.Context, bucket string, now time.Time) error {
-	return c.sweepBucket(ctx, bucket, now, func(age time.Duration) time.Time { return now.Add(-age) }, nil)
-}
-
-func (c *Client) sweepBucket(ctx context.Context, bucket string, now time.Time, getCutoff func(time.Duration) time.Time, collector *Collector) error {
-	return c.sweepPrefix(ctx, bucket, "", collector, func(upload uploadRef, record *Info) bool {
-		// A wrong clock can date a record in the future, where it would not expire.
-		if record.ModifiedAt.Sub(now) > streamRenewInterval {
-			_ = c.renewUpload(ctx, upload, record.Attributes) // The next sweep repeats it.
-		}
-		if getUploadKind(upload.id) == uploadKindStream {
-			return record.ModifiedAt.Before(getCutoff(streamTimeout))
-		}
-		return record.ModifiedAt.Before(getCutoff(multipartTimeout))
-	})
-}
+const sweepConcurrency = 16
 
 // abortUploads closes the uploads to the selected keys under prefix, and frees all pieces under prefix
 // that nothing refers to.
@@ -148,7 +27,7 @@ func (c *Client) abortUploads(ctx context.Context, bucket, prefix string, isSele
 }
 
 // sweepPrefix continues after the failure of one upload, so that one shard delays no other.
-func (c *Client) sweepPrefix(ctx context.Context, bucket, prefix string, collector *Collector, isAbandoned func(upload uploadRef, record *Info) bool) error {
+func (c *Client) sweepPrefix(ctx context.Context, bucket, prefix string, postpone object.PostponeFunc, isAbandoned func(upload uploadRef, record *Info) bool) error {
 	var failure errorCollector
 	visitKey := func(internalKey string, visit func(upload uploadRef) error) {
 		if key, id, isValid := tile.ParseUploadKey(internalKey); isValid && strings.HasPrefix(key+tile.UploadKeySeparator, prefix) {
@@ -157,15 +36,15 @@ func (c *Client) sweepPrefix(ctx context.Context, bucket, prefix string, collect
 	}
 	for page, err := range c.listPages(ctx, bucket+tile.UploadsSuffix, ListOptions{Prefix: prefix}) {
 		failure.addError(err)
-		sched.RunLimited(c.scheduler, len(page.Tiles), collectorConcurrency, func(index int) {
+		sched.RunLimited(c.scheduler, len(page.Tiles), sweepConcurrency, func(index int) {
 			record := &page.Tiles[index]
 			visitKey(record.Key, func(upload uploadRef) error { return c.closeIfFinished(ctx, upload, isAbandoned(upload, record)) })
 		})
 	}
 	for page, err := range c.listPages(ctx, bucket+tile.PiecesSuffix, ListOptions{Prefix: prefix, Delimiter: tile.UploadKeyEnd + "/"}) {
 		failure.addError(err)
-		sched.RunLimited(c.scheduler, len(page.CommonPrefixes), collectorConcurrency, func(index int) {
-			visitKey(page.CommonPrefixes[index], func(upload uploadRef) error { return c.freeIfClosed(ctx, upload, collector) })
+		sched.RunLimited(c.scheduler, len(page.CommonPrefixes), sweepConcurrency, func(index int) {
+			visitKey(page.CommonPrefixes[index], func(upload uploadRef) error { return c.freeIfClosed(ctx, upload, postpone) })
 		})
 	}
 	return failure.getError()
@@ -206,16 +85,16 @@ func (c *Client) findObject(ctx context.Context, upload uploadRef) (*manifest, e
 	return info.manifest, nil
 }
 
-func (c *Client) freeIfClosed(ctx context.Context, upload uploadRef, collector *Collector) error {
+func (c *Client) freeIfClosed(ctx context.Context, upload uploadRef, postpone object.PostponeFunc) error {
 	if _, err := c.readUpload(ctx, upload); !errors.Is(err, ErrNoSuchUpload) {
 		return err
 	}
-	return c.freeGarbage(ctx, upload, false, collector)
+	return c.freeGarbage(ctx, upload, false, postpone)
 }
 
 // freeGarbage deletes the tiles of a closed upload that its key does not refer to. Unless isSuspected,
-// it first looks for any, because a fence delays the other writers of the key. collector may be nil.
-func (c *Client) freeGarbage(ctx context.Context, upload uploadRef, isSuspected bool, collector *Collector) error {
+// it first looks for any, because a fence delays the other writers of the key.
+func (c *Client) freeGarbage(ctx context.Context, upload uploadRef, isSuspected bool, postpone object.PostponeFunc) error {
 	if !isSuspected {
 		prefixes, err := c.listGarbage(ctx, upload)
 		if err != nil {
@@ -230,7 +109,8 @@ func (c *Client) freeGarbage(ctx context.Context, upload uploadRef, isSuspected 
 		return err
 	}
 	prefixes, err := c.listGarbage(ctx, upload)
-	if err != nil || slices.Contains(prefixes, upload.getDirectory()) && collector.postponeFree(ctx, upload) {
+	if err != nil || slices.Contains(prefixes, upload.getDirectory()) && postpone != nil &&
+		postpone(ctx, object.Upload{Bucket: upload.bucket, Key: upload.key, ID: upload.id}) {
 		return err
 	}
 	return c.deletePieces(ctx, upload, prefixes)

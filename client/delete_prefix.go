@@ -52,7 +52,7 @@ func (c *Client) DeletePrefix(ctx context.Context, bucket, prefix string, modifi
 // isBeforeAllTiles reports whether no tile can have been modified before cutoff. A request cannot express such a time.
 func isBeforeAllTiles(cutoff time.Time) bool { return !cutoff.After(time.Unix(0, 0)) }
 
-// prefixDelete is the requests of one DeletePrefix, or of one round of an Expirer.
+// prefixDelete is the requests of one DeletePrefix, or of one round of a lifecycle.Expirer.
 type prefixDelete struct {
 	client         *Client
 	bucket, prefix string

@@ -14,9 +14,6 @@ import (
 	"stripeseal/internal/cluster/router"
 )
 
-// multipartRenewInterval is the longest time between the renewal of an upload's record and the end of a part.
-const multipartRenewInterval = time.Hour
-
 // MultipartUpload describes an open multipart upload.
 type MultipartUpload struct {
 	Key, ID   string

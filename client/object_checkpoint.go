@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
@@ -72,36 +71,4 @@ func (c *Client) waitForPieceCheckpoint(ctx context.Context, upload uploadRef) {
 	if wait.isPending(ctx, protocol.QueryPiecesAndCheckpoint) {
 		wait.waitWhilePending(ctx, protocol.QueryPieces, pieceCheckpointTimeout)
 	}
-}
-
-// postponeFree reports whether a checkpoint may refer to a closed upload that its key does not refer to. It then frees
-// the pieces later, or leaves them to a sweep. A nil Collector postpones nothing.
-func (c *Collector) postponeFree(ctx context.Context, upload uploadRef) bool {
-	if c == nil {
-		return false
-	}
-	wait := checkpointWait{client: c.client, upload: upload}
-	if !wait.isPending(ctx, protocol.QueryOverwrites) {
-		return false
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if !c.isPostponed[upload] && len(c.isPostponed) < maxQueuedRemovalCount {
-		c.isPostponed[upload] = true
-		c.client.scheduler.Go(func() { c.freeAfterCheckpoint(wait) })
-	}
-	return true
-}
-
-func (c *Collector) freeAfterCheckpoint(wait checkpointWait) {
-	ctx := context.Background()
-	c.client.sleep(ctx, time.Second)
-	if wait.waitWhilePending(ctx, protocol.QueryOverwrites, c.client.maps.GetMap().Settings.ReclaimTime) {
-		c.postponedFrees.Acquire(ctx, 1, sched.Forever)
-		_ = c.client.freeIfClosed(ctx, wait.upload, nil) // A sweep repeats what fails.
-		c.postponedFrees.Release(1)
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.isPostponed, wait.upload)
 }

@@ -12,6 +12,7 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/object"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
@@ -27,7 +28,6 @@ const (
 
 	internalRetryTimeout = 20 * time.Second
 	firstRenewalDelay    = 10 * time.Second
-	streamRenewInterval  = time.Minute
 )
 
 var pieceBuffers = sync.Pool{New: func() any { return new([maxPieceSize]byte) }}
@@ -94,7 +94,7 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 func (c *Client) startRenewals(upload uploadRef) (finished *sched.Event) {
 	finished = &sched.Event{}
 	c.scheduler.Go(func() {
-		for delay := firstRenewalDelay; !finished.Wait(context.Background(), c.scheduler, delay); delay = streamRenewInterval {
+		for delay := firstRenewalDelay; !finished.Wait(context.Background(), c.scheduler, delay); delay = object.StreamRenewInterval {
 			_ = c.renewUpload(context.Background(), upload, Attributes{}) // The next renewal makes up for a failure.
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/audit"
@@ -19,7 +20,7 @@ func (n *Node) prepareAuditLog() shard.AuditLog {
 	}
 	n.AuditLog = auditlog.NewWriter(auditlog.WriterConfig{
 		Scheduler: n.config.Scheduler, Logger: n.config.Logger, NodeID: n.Identity.NodeID, Source: n.Agent,
-		Recorder: n.config.Audit, Client: n.Client, Transport: n.config.Transport, SSD: n.config.SSD, GetTime: n.getTime, IsTileLost: n.collector.IsTileLost,
+		Recorder: n.config.Audit, Client: n.Client, Transport: n.config.Transport, SSD: n.config.SSD, GetTime: n.getTime, IsTileLost: client.NewObjectStore(n.Client).IsTileLost,
 	})
 	return n.AuditLog
 }

@@ -9,6 +9,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clock"
+	"stripeseal/internal/cluster/lifecycle"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
 )
@@ -27,12 +28,12 @@ type ruleTarget struct{ bucket, prefix string }
 
 // expirers has the state of each ruleTarget of the current round, and of the previous one.
 type expirers struct {
-	current, previous map[ruleTarget]*client.Expirer
+	current, previous map[ruleTarget]*lifecycle.Expirer
 }
 
 func (e *expirers) startRound() {
 	e.previous = e.current
-	e.current = map[ruleTarget]*client.Expirer{}
+	e.current = map[ruleTarget]*lifecycle.Expirer{}
 }
 
 // keepTargets carries the state of bucket's rules into the current round.
@@ -82,7 +83,7 @@ func (n *Node) runLeaderRounds(idleFactor time.Duration, runRound func(startedAt
 }
 
 // expireTiles applies the rules of bucket, by clocks that were read after the monotonic time roundStart.
-func (n *Node) expireTiles(bucket string, roundStart time.Duration, states map[ruleTarget]*client.Expirer) {
+func (n *Node) expireTiles(bucket string, roundStart time.Duration, states map[ruleTarget]*lifecycle.Expirer) {
 	ctx := context.Background()
 	for index := 0; index < len(n.Agent.GetMap().Buckets[bucket].Lifecycle) && n.Agent.GetControlReport() != nil; index++ {
 		now, err := n.Clock.ReadExpiryTime(roundStart, clusterTimeTimeout)
@@ -101,7 +102,9 @@ func (n *Node) expireTiles(bucket string, roundStart time.Duration, states map[r
 		}
 		target := ruleTarget{bucket, rule.Prefix}
 		if states[target] == nil {
-			states[target] = n.Client.NewExpirer(bucket, rule.Prefix)
+			states[target] = lifecycle.NewExpirer(n.Agent, func(cutoff time.Time) lifecycle.Deletion {
+				return client.NewExpiryDeletion(n.Client, bucket, rule.Prefix, cutoff)
+			})
 		}
 		// A tile that is written after the removal of the rule is then after the fence of every slice.
 		revoked := router.WithFenceCheck(ctx, func() error { return n.checkRuleInForce(ctx, target, cutoff, now) })

@@ -25,6 +25,7 @@ import (
 	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/monitoring/auditlog"
 	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/object"
 	"stripeseal/internal/shard"
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/storage/chunkstore"
@@ -120,7 +121,7 @@ type Node struct {
 	counters    *counterWriter
 	ssdWatchdog *device.Watchdog
 	setAside    *setAsideCollector
-	collector   *client.Collector
+	collector   *object.Collector
 	// clientServer has the handlers that need a confirmed map.
 	clientServer *rpc.DeferredServer
 	// ssdFileReplacement is nil, or an error that matches device.ErrDisplaced.
@@ -171,7 +172,7 @@ func Start(config Config) (*Node, error) {
 	node.Agent.SetClock(node.Clock)
 	node.startProber()
 	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent, node.Clock, config.governor, config.CacheSize/hotTileDivisor)
-	node.collector = node.Client.NewCollector()
+	node.collector = object.NewCollector(config.Scheduler, node.Agent, client.NewObjectStore(node.Client))
 	node.setAside = newSetAsideCollector(&node.config)
 	if err := node.openStorage(sources, membership); err != nil {
 		return nil, err
@@ -184,7 +185,7 @@ func Start(config Config) (*Node, error) {
 	}
 	recovery.Serve(recovery.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, Identity: node.Identity, Agent: node.Agent, Host: node.Host,
-		ListNodeSecrets: node.listNodeSecrets, FindMissingPieces: node.collector.FindMissingPieces, IsOpenUpload: node.collector.IsOpenUpload, CollectIfUnused: node.collector.CollectIfUnused,
+		ListNodeSecrets: node.listNodeSecrets, Objects: node.collector,
 		SweepUploads: node.sweepUploads, CreateBucket: node.Client.CreateBucket,
 		SetAsideStates: config.SetAsideStates, Transport: config.Transport, Server: config.Server, ClientServer: clientServer, Audit: config.Audit,
 	})
@@ -248,9 +249,8 @@ func (n *Node) openStorage(sources *chunkSources, membership *control.Membership
 		GetDiskTraffic: func() compaction.DiskTraffic { return n.getDiskTraffic(sources.store.Load()) },
 		ExportMap:      n.exportMap, GetSecretDigest: n.getSecretDigest,
 		Chunks: chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,
-		SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad, OnManifestsRemoved: n.collector.NoteRemovals,
-		FenceCommits: n.collector.FenceCommits, IsObjectLost: n.collector.IsObjectLost,
-		ArePiecesUnused: n.collector.ArePiecesUnused, HasCurrentCredentials: n.Agent.HasCurrentCredentials,
+		SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad, Objects: n.collector,
+		HasCurrentCredentials: n.Agent.HasCurrentCredentials,
 	})
 	sources.scanner.Stop()
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{

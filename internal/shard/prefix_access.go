@@ -25,7 +25,7 @@ func (s *Service) checkPieceDelete(sender caller, bucket, prefix string) error {
 	if sender.accessKey == "" || !tile.IsObjectContent(bucket, prefix) {
 		return nil
 	}
-	switch areUnused, err := s.ArePiecesUnused(bucket, prefix); {
+	switch areUnused, err := s.Objects.ArePiecesUnused(bucket, prefix); {
 	case err != nil:
 		return err
 	case !areUnused:

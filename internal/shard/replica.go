@@ -81,9 +81,7 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 	}
 	current.catalog.NoteShrunk(applied.ShrunkLocalities, current.term.Now())
 	current.jobs.FinishApply(&applied)
-	if notify := r.service.OnManifestsRemoved; notify != nil && len(applied.RemovedManifests) > 0 {
-		notify(applied.RemovedManifests)
-	}
+	r.service.Objects.NoteRemovals(applied.RemovedManifests)
 	for index, entry := range entries {
 		currentSequencer.Complete(entry.Index, &applied.Commands[index], applied.Results[index])
 	}

@@ -12,13 +12,13 @@ import (
 
 	"stripeseal/internal/base/admission"
 	"stripeseal/internal/base/sched"
-	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/ratelimit"
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/monitoring/audit"
+	"stripeseal/internal/object"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/jobs"
@@ -59,14 +59,9 @@ type Config struct {
 	// Audit and AuditLog may be nil.
 	Audit    *audit.Recorder
 	AuditLog AuditLog
-	// OnManifestsRemoved, unless nil, is called by leaders. It must not block.
-	OnManifestsRemoved func([]tile.RemovedManifest)
-	// ArePiecesUnused is that of client.Collector, and HasCurrentCredentials that of control.Agent.
-	ArePiecesUnused       func(pieceBucket, prefix string) (bool, error)
+	Objects  *object.Collector
+	// HasCurrentCredentials is that of control.Agent.
 	HasCurrentCredentials func() bool
-	// FenceCommits and IsObjectLost are those of client.Collector.
-	FenceCommits func(bucket, key string) error
-	IsObjectLost func(bucket, key string) (bool, error)
 	// GetDiskTraffic describes this node's capacity disks.
 	GetDiskTraffic func() compaction.DiskTraffic
 	// ExportMap returns the cluster map for a checkpoint.

@@ -67,7 +67,7 @@ func (r *tileReader) answerUploadQuery(sender caller, bucket string, query proto
 		return nil, err
 	}
 	if query.Kind == protocol.QueryCommit {
-		if err := r.service.FenceCommits(bucket, query.Key); err != nil {
+		if err := r.service.Objects.FenceCommits(bucket, query.Key); err != nil {
 			return nil, err
 		}
 	}

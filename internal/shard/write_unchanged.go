@@ -34,7 +34,7 @@ func (w *tileWriter) checkUnchangedPuts(request *protocol.WriteRequest, outcomes
 		item := &items[position]
 		isLost, err := item.IsLost(), indexError
 		if err == nil && item.Info.GetObjectSize() > item.Info.Size {
-			isLost, err = w.service.IsObjectLost(request.Bucket, item.Key)
+			isLost, err = w.service.Objects.IsObjectLost(request.Bucket, item.Key)
 		}
 		if isLost {
 			outcomes[index] = state.GetDenial(request.Mutations[index].Protection)

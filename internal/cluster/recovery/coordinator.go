@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"stripeseal/internal/base/sched"
-	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/monitoring/auditlog"
+	"stripeseal/internal/object"
 	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
@@ -48,10 +48,7 @@ type Config struct {
 	Host           *replication.Host
 	SetAsideStates SetAsideStates
 	Transport      rpc.Transport
-	// FindMissingPieces is described at client.Collector.
-	FindMissingPieces func(ctx context.Context, object tile.RoutingKey) (tile.RoutingKey, error)
-	// IsOpenUpload and CollectIfUnused are described at client.Collector.
-	IsOpenUpload, CollectIfUnused func(ctx context.Context, bucket, key, uploadID string) bool
+	Objects        *object.Collector
 	// CreateBucket is that of a client with all permissions.
 	CreateBucket func(ctx context.Context, name string) error
 	// SweepUploads frees the pieces that no object refers to, by clocks that are read after startedAt.

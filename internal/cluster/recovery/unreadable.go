@@ -18,6 +18,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/object"
 	"stripeseal/internal/shard"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/transport/protocol"
@@ -55,7 +56,7 @@ func parseUpload(routingKey tile.RoutingKey) upload {
 }
 
 // selectUploads returns the uploads of the pieces in keys that isSelected accepts.
-func (s *Service) selectUploads(keys []tile.RoutingKey, isSelected func(ctx context.Context, bucket, key, uploadID string) bool) []upload {
+func (s *Service) selectUploads(keys []tile.RoutingKey, isSelected func(context.Context, object.Upload) bool) []upload {
 	var uploads []upload
 	for _, key := range keys {
 		if parsed := parseUpload(key); parsed.ID != "" && !slices.Contains(uploads, parsed) {
@@ -63,7 +64,7 @@ func (s *Service) selectUploads(keys []tile.RoutingKey, isSelected func(ctx cont
 		}
 	}
 	sched.RunLimited(s.Scheduler, len(uploads), callConcurrency, func(index int) {
-		if candidate := &uploads[index]; !isSelected(context.Background(), candidate.Bucket, candidate.Key, candidate.ID) {
+		if candidate := &uploads[index]; !isSelected(context.Background(), object.Upload(*candidate)) {
 			candidate.ID = ""
 		}
 	})
@@ -87,15 +88,15 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 		return response, err
 	}
 	// The pieces of replaced content wait for a checkpoint, and their key may be readable.
-	unused := s.selectUploads(listed.Tiles, s.CollectIfUnused)
+	unused := s.selectUploads(listed.Tiles, s.Objects.CollectIfUnused)
 	listed.Tiles = slices.DeleteFunc(listed.Tiles, func(key tile.RoutingKey) bool { return slices.Contains(unused, parseUpload(key)) })
 	pieces := make([]tile.RoutingKey, len(listed.Objects))
 	err = s.callInParallel(len(pieces), func(index int) (err error) {
-		pieces[index], err = s.FindMissingPieces(context.Background(), listed.Objects[index])
+		pieces[index], err = s.Objects.FindMissingPieces(context.Background(), listed.Objects[index])
 		return err
 	})
 	pieces = slices.DeleteFunc(pieces, func(piece tile.RoutingKey) bool { return piece == "" })
-	return page{Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next, OpenUploads: s.selectUploads(listed.Tiles, s.IsOpenUpload)}, err
+	return page{Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next, OpenUploads: s.selectUploads(listed.Tiles, s.Objects.IsOpenUpload)}, err
 }
 
 // listInScope is shard.ListUnreadable for the administrator of a bucket or a prefix. Its Next reveals no

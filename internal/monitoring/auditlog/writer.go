@@ -45,7 +45,7 @@ type WriterConfig struct {
 	SSD       device.Disk
 	// GetTime returns the cluster time.
 	GetTime func() time.Time
-	// IsTileLost is described at client.Collector.
+	// IsTileLost is described at object.Store.
 	IsTileLost func(ctx context.Context, bucket, key string) (bool, error)
 }
 

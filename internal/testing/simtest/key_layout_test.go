@@ -11,6 +11,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/lifecycle"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/testing/simcluster"
@@ -149,7 +150,9 @@ func TestExpiryAfterAShardOutageVisitsOnlyTheFailedShards(t *testing.T) {
 		for _, machine := range stopped {
 			machine.KillProcess()
 		}
-		expirer := store.NewExpirer(simcluster.Bucket, "")
+		expirer := lifecycle.NewExpirer(c.Machines[0].Node.Agent, func(cutoff time.Time) lifecycle.Deletion {
+			return client.NewExpiryDeletion(store, simcluster.Bucket, "", cutoff)
+		})
 		firstCount, err := expirer.RunRound(background, cutoff, c.Main.WallTime())
 		if err == nil || firstCount < tileCount/2 {
 			c.Fatalf("the round during the outage deleted %d tiles, with error %v", firstCount, err)

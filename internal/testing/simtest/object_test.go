@@ -17,6 +17,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/object"
 	"stripeseal/internal/testing/faulttest/history"
 	"stripeseal/internal/testing/simcluster"
 )
@@ -180,8 +181,18 @@ func (w *objectWorkload) callObject(ctx context.Context, sender *caller) {
 		_ = sender.client.AbortUpload(ctx, simcluster.Bucket, key, w.openUploadID)
 	default:
 		// Every upload counts as abandoned, so the sweep races with all commits.
-		_ = sender.client.SweepUploads(ctx, simcluster.Bucket, w.Main.WallTime().AddDate(1, 0, 0))
+		_ = sweepUploads(ctx, sender.client, w.Main.WallTime().AddDate(1, 0, 0))
 	}
+}
+
+// sweepUploads closes the uploads that are abandoned at now, and frees their pieces without waiting for a checkpoint.
+func sweepUploads(ctx context.Context, sender *client.Client, now time.Time) error {
+	getCutoff := func(age time.Duration) time.Time { return now.Add(-age) }
+	return client.NewObjectStore(sender).Sweep(ctx, object.PlanSweep(simcluster.Bucket, now, getCutoff))
+}
+
+func newCollector(machine *simcluster.Machine) *object.Collector {
+	return object.NewCollector(machine.Process, machine.Node.Agent, client.NewObjectStore(machine.Node.Client))
 }
 
 // runLatestLevelSeeds runs a workload under random faults, by default for seedCount seeds. stream varies the options.
@@ -223,7 +234,7 @@ func runObjectWorkload(r *trial, faults []fault) {
 	r.Sleep(max(maxMessageDelay, r.lastDeliveryAt-r.World.Now()))
 	r.WaitUntilHealthy()
 	r.waitUntil(func() error {
-		return r.observer.client.SweepUploads(background, simcluster.Bucket, r.Main.WallTime().AddDate(1, 0, 0))
+		return sweepUploads(background, r.observer.client, r.Main.WallTime().AddDate(1, 0, 0))
 	})
 	liveBytes := 0
 	for _, key := range []string{objectPrefix + "a", objectPrefix + "b"} {
@@ -313,7 +324,7 @@ func TestAbandonedUploadsExpire(t *testing.T) {
 		r.Sleep(abandonedUploadTimeout)
 		r.waitForLiveBytes(partSize)
 		for days, expected := range []int{partSize, 0} {
-			r.Require(r.observer.client.SweepUploads(background, simcluster.Bucket, r.Main.WallTime().AddDate(0, 0, 7+days)))
+			r.Require(sweepUploads(background, r.observer.client, r.Main.WallTime().AddDate(0, 0, 7+days)))
 			r.waitForLiveBytes(expected)
 		}
 	})

@@ -78,7 +78,7 @@ func TestCollectorFreesThePiecesOfRemovalsBeyondItsQueue(t *testing.T) {
 		const queueLength = 4096
 		r.Sleep(5 * time.Second)
 		store := r.Machines[0].Node.Client
-		collector, uploadID := store.NewCollector(), strings.Repeat("0", tile.UploadIDLength)
+		collector, uploadID := newCollector(r.Machines[0]), strings.Repeat("0", tile.UploadIDLength)
 		noteClosedUpload := func(bucket, key string) {
 			// The version, the upload ID, and no parts or pages.
 			manifest := append([]byte{1}, make([]byte, tile.UploadIDLength/2+2)...)

@@ -243,7 +243,7 @@ func TestObjectWithAMissingPieceIsNotCommitted(t *testing.T) {
 func TestObjectWithoutAMiddlePieceIsFound(t *testing.T) {
 	runUploadScenario(t, func(r *trial) {
 		r.Require(r.createScratchUpload().uploadPart().completeWith(r.observer.client))
-		collector := r.Machines[0].Node.Client.NewCollector()
+		collector := newCollector(r.Machines[0])
 		for _, isDamaged := range []bool{false, true} {
 			if isDamaged {
 				r.deleteMiddlePiece()

@@ -1,13 +1,13 @@
-package client
+package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
 )
@@ -19,8 +19,8 @@ const maxAgedLocalityCount = 1024
 // and of each large locality, and visits only those that may have an expired tile. It is not safe
 // for concurrent use.
 type Expirer struct {
-	client         *Client
-	bucket, prefix string
+	maps        clustermap.Source
+	newDeletion func(cutoff time.Time) Deletion
 	// ages lacks the shards that no round has finished.
 	ages map[clustermap.ShardID]*shardAges
 	// round is nil unless a failure of the catalog has interrupted one.
@@ -45,51 +45,49 @@ type expiryRound struct {
 	ages map[clustermap.ShardID]*shardAges
 }
 
-// NewExpirer returns an Expirer of the tiles whose keys start with prefix. Nodes use it for lifecycle rules.
-func (c *Client) NewExpirer(bucket, prefix string) *Expirer {
-	return &Expirer{client: c, bucket: bucket, prefix: prefix}
+// NewExpirer returns an Expirer that calls newDeletion for each round.
+func NewExpirer(maps clustermap.Source, newDeletion func(cutoff time.Time) Deletion) *Expirer {
+	return &Expirer{maps: maps, newDeletion: newDeletion}
 }
 
 // RunRound deletes the tiles that were modified before cutoff. now must not be after the cluster time.
 // A shard that fails delays no other one, and only it is visited again by the next round.
 func (e *Expirer) RunRound(ctx context.Context, cutoff, now time.Time) (deletedCount int, err error) {
-	if isBeforeAllTiles(cutoff) {
+	modifiedBefore := cutoff.UnixMilli()
+	if modifiedBefore <= 0 {
 		return 0, nil
 	}
-	isOutdated := e.round == nil && now.Sub(e.resetAt) >= e.client.maps.GetMap().Settings.ReclaimTime
+	isOutdated := e.round == nil && now.Sub(e.resetAt) >= e.maps.GetMap().Settings.ReclaimTime
 	if e.ages == nil || now.Before(e.lastRunAt) || isOutdated {
 		e.ages, e.round = map[clustermap.ShardID]*shardAges{}, nil
 		e.resetAt = now
 	}
 	e.lastRunAt = now
-	deletion := e.client.newPrefixDelete(e.bucket, e.prefix, cutoff)
+	deletion := e.newDeletion(cutoff)
 	if e.round == nil {
-		e.round = e.planRound(deletion.modifiedBefore, now.UnixMilli())
+		e.round = e.planRound(modifiedBefore, now.UnixMilli())
 	}
-	var failure errorCollector
-	runAll := func(count int, task func(index int) error) error {
-		sched.RunLimited(e.client.scheduler, count, maxParallelRequests, func(index int) { failure.addError(task(index)) })
-		return nil
-	}
+	var failure error
 	for cursor := (protocol.Cursor{HasMore: true}); cursor.HasMore && len(e.round.ages) > 0; e.round.from = cursor.From {
-		var groups []*localityGroup
-		if groups, cursor, err = deletion.readGroups(ctx, e.round.from); err != nil {
-			return int(deletion.deletedCount.Load()), err
+		var listed []Localities
+		if listed, cursor, err = deletion.ListLocalities(ctx, e.round.from); err != nil {
+			return deletion.GetDeletedCount(), err
 		}
-		groups = e.selectDue(groups, deletion.modifiedBefore)
-		failure.addError(deletion.deleteGroups(ctx, groups, runAll))
-		e.round.addResults(groups)
+		for _, result := range deletion.DeleteTiles(ctx, e.selectDue(listed, modifiedBefore)) {
+			failure = cmp.Or(failure, result.Err)
+			e.round.addResult(result)
+		}
 	}
 	for shard, ages := range e.round.ages {
 		e.ages[shard] = ages
 	}
 	e.round = nil
-	return int(deletion.deletedCount.Load()), failure.getError()
+	return deletion.GetDeletedCount(), failure
 }
 
 func (e *Expirer) planRound(cutoff, now int64) *expiryRound {
 	round := &expiryRound{startedAt: now, ages: map[clustermap.ShardID]*shardAges{}}
-	for _, shard := range e.client.maps.GetMap().Shards {
+	for _, shard := range e.maps.GetMap().Shards {
 		if known := e.ages[shard.ID]; known == nil || known.oldestAt < cutoff {
 			round.ages[shard.ID] = &shardAges{oldestAt: now, localities: map[uint64]int64{}}
 		}
@@ -99,17 +97,17 @@ func (e *Expirer) planRound(cutoff, now int64) *expiryRound {
 
 // selectDue removes the shards and localities that have no tile before cutoff. A shard that a split
 // has created during the round is left to the next one.
-func (e *Expirer) selectDue(groups []*localityGroup, cutoff int64) []*localityGroup {
-	groups = slices.DeleteFunc(groups, func(group *localityGroup) bool { return e.round.ages[group.shard] == nil })
-	for _, group := range groups {
-		known := e.ages[group.shard]
+func (e *Expirer) selectDue(groups []Localities, cutoff int64) []Localities {
+	groups = slices.DeleteFunc(groups, func(group Localities) bool { return e.round.ages[group.Shard] == nil })
+	for index, group := range groups {
+		known := e.ages[group.Shard]
 		if known == nil {
 			continue
 		}
-		group.batched = slices.DeleteFunc(group.batched, func(localityPrefix string) bool {
+		groups[index].Prefixes = slices.DeleteFunc(group.Prefixes, func(localityPrefix string) bool {
 			oldestAt := known.localities[xxh3.HashString(localityPrefix)]
 			if oldestAt >= cutoff {
-				e.round.ages[group.shard].addLocality(localityPrefix, oldestAt)
+				e.round.ages[group.Shard].addLocality(localityPrefix, oldestAt)
 			}
 			return oldestAt >= cutoff
 		})
@@ -117,17 +115,15 @@ func (e *Expirer) selectDue(groups []*localityGroup, cutoff int64) []*localityGr
 	return groups
 }
 
-func (r *expiryRound) addResults(groups []*localityGroup) {
-	for _, group := range groups {
-		if group.failure.getError() != nil {
-			delete(r.ages, group.shard)
-			continue
-		}
-		ages := r.ages[group.shard]
-		ages.oldestAt = min(ages.oldestAt, group.oldestKeptAt)
-		for _, locality := range group.single {
-			ages.addLocality(locality.prefix, min(locality.oldestKeptAt, r.startedAt))
-		}
+func (r *expiryRound) addResult(result Result) {
+	if result.Err != nil {
+		delete(r.ages, result.Shard)
+		return
+	}
+	ages := r.ages[result.Shard]
+	ages.oldestAt = min(ages.oldestAt, result.OldestKeptAt)
+	for _, locality := range result.Large {
+		ages.addLocality(locality.Prefix, min(locality.OldestKeptAt, r.startedAt))
 	}
 }
 
