@@ -3,10 +3,6 @@
 package node
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -21,17 +17,14 @@ import (
 	"stripeseal/internal/cluster/health"
 	"stripeseal/internal/cluster/recovery"
 	"stripeseal/internal/cluster/replication"
-	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/monitoring/auditlog"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/object"
 	"stripeseal/internal/shard"
-	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/kv"
-	"stripeseal/internal/storage/stripe"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -124,7 +117,7 @@ type Node struct {
 	collector   *object.Collector
 	// clientServer has the handlers that need a confirmed map.
 	clientServer *rpc.DeferredServer
-	// ssdFileReplacement is nil, or an error that matches device.ErrDisplaced.
+	// ssdFileReplacement is nil, or an error that matches device.ErrFileReplaced.
 	ssdFileReplacement atomic.Pointer[error]
 	// suspensionMutex orders the calls of updateSuspension.
 	suspensionMutex sync.Mutex
@@ -141,30 +134,11 @@ func Start(config Config) (*Node, error) {
 	clientServer := &rpc.DeferredServer{}
 	sources := serveChunkSources(&config)
 	recovery.ServeSetAsideMaps(config.Server, config.Logger, config.SetAsideStates)
-	agentConfig := control.AgentConfig{
-		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: config.ClusterID, Location: config.Location, Seeds: config.Seeds,
-		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,
-		ClientServer: clientServer, Audit: config.Audit, CheckBootstrapNode: func() error {
-			return errors.Join(checkBootstrapNode(config.SetAsideStates), sources.scanner.CheckUnused())
-		},
-		FindDiskOwner:     sources.scanner.FindOwner,
-		CheckReassignedID: func(seed, successor string) error { return config.checkReassignedID(sources.scanner, seed, successor) },
-		CheckReplaceable: func(seed string) error {
-			return status.CheckReplaceable(context.Background(), config.Scheduler, config.Transport, seed)
-		},
-	}
 	clockServer := clock.Serve(config.Server, config.Scheduler)
-	membership, err := control.Join(agentConfig)
+	node := &Node{config: config, mapChanged: config.Scheduler.NewSignal(), clientServer: clientServer}
+	membership, err := node.joinCluster(sources)
 	if err != nil {
 		return nil, err
-	}
-	node := &Node{Identity: membership.GetIdentity(), config: config, mapChanged: config.Scheduler.NewSignal(), clientServer: clientServer}
-	if node.Agent, err = control.NewAgent(agentConfig, membership); err != nil {
-		return nil, err
-	}
-	node.Agent.CheckFence()
-	if err := node.Agent.SaveBackup(); err != nil {
-		return nil, fmt.Errorf("save the identity in the index: %w", err)
 	}
 	node.Clock = clock.Start(clock.Config{
 		Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent, Server: clockServer,
@@ -174,7 +148,11 @@ func Start(config Config) (*Node, error) {
 	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent, node.Clock, config.governor, config.CacheSize/hotTileDivisor)
 	node.collector = object.NewCollector(config.Scheduler, node.Agent, client.NewObjectStore(node.Client))
 	node.setAside = newSetAsideCollector(&node.config)
-	if err := node.openStorage(sources, membership); err != nil {
+	node.createShardService(sources)
+	if err := node.openChunkStore(sources, membership); err != nil {
+		return nil, err
+	}
+	if err := node.openReplicas(); err != nil {
 		return nil, err
 	}
 	if err := node.watchSSD(); err != nil {
@@ -183,12 +161,7 @@ func Start(config Config) (*Node, error) {
 	if err := membership.FinishBootstrap(node.Host.Bootstrap); err != nil {
 		return nil, err
 	}
-	recovery.Serve(recovery.Config{
-		Scheduler: config.Scheduler, Logger: config.Logger, Identity: node.Identity, Agent: node.Agent, Host: node.Host,
-		ListNodeSecrets: node.listNodeSecrets, Objects: node.collector,
-		SweepUploads: node.sweepUploads, CreateBucket: node.Client.CreateBucket,
-		SetAsideStates: config.SetAsideStates, Transport: config.Transport, Server: config.Server, ClientServer: clientServer, Audit: config.Audit,
-	})
+	node.serveRecovery()
 	if err := node.Agent.ConfirmMap(); err != nil {
 		return nil, err
 	}
@@ -211,69 +184,4 @@ func Start(config Config) (*Node, error) {
 	config.Scheduler.Go(node.setAside.run)
 	config.Logger.Info("node is serving", "id", node.Identity.NodeID, "address", config.Location.Address)
 	return node, nil
-}
-
-// getDiskTraffic returns zeros while store is nil.
-func (n *Node) getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskTraffic) {
-	if store == nil {
-		return traffic
-	}
-	for _, counters := range n.GetDeviceCounters()[1:] {
-		traffic.ClientReadBytes += counters.Read[device.CauseRead]
-		traffic.SealBytes += counters.Written[device.CauseSeal]
-		traffic.CompactionBytes += counters.Written[device.CauseCompaction] + counters.Written[device.CauseCheckpoint]
-		traffic.ForcedBytes += counters.Written[device.CausePressure] + counters.Written[device.CausePurge] + counters.Written[device.CauseRebalance]
-	}
-	traffic.AbandonedBytes = store.GetAbandonedBytes()
-	for _, disk := range store.GetStatus().Disks {
-		traffic.StoredBytes += disk.StoredBytes
-	}
-	return traffic
-}
-
-func (n *Node) openStorage(sources *chunkSources, membership *control.Membership) (err error) {
-	config, id := &n.config, n.Identity.NodeID
-	chunks := chunkstore.NewNodeClient(config.Transport, n.Identity.Incarnation)
-	chunkstore.ServeRelay(config.Server, config.Transport)
-	memory := admission.NewMemory(config.Scheduler, config.WorkMemorySize)
-	n.Shards = shard.NewService(shard.Config{
-		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Store: config.Store, Server: n.clientServer,
-		Router:         router.New(config.Scheduler, config.Transport, n.Agent),
-		Transport:      config.Transport,
-		Clock:          n.Clock,
-		Audit:          config.Audit,
-		AuditLog:       n.prepareAuditLog(),
-		Stripes:        stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize - config.CacheSize/hotTileDivisor, Governor: config.governor, Memory: memory}),
-		Governor:       config.governor,
-		Memory:         memory,
-		GetDiskTraffic: func() compaction.DiskTraffic { return n.getDiskTraffic(sources.store.Load()) },
-		ExportMap:      n.exportMap, GetSecretDigest: n.getSecretDigest,
-		Chunks: chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,
-		SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad, Objects: n.collector,
-		HasCurrentCredentials: n.Agent.HasCurrentCredentials,
-	})
-	sources.scanner.Stop()
-	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
-		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
-		MetadataDisk: config.SSD, Disks: listDiskConfigs(config.CapacityDisks), MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
-		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable, IsClusterRedundant: n.setAside.isClusterRedundant, FormerNodeID: n.Identity.FormerNodeID, Generation: n.Agent.GetMap().Control.Recovery.Generation,
-		IsBootstrapping: func() bool { return membership.GetIdentity().NeedsBootstrap },
-		GetLevel:        func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
-		GetScrubPeriod:  func() time.Duration { return cmp.Or(n.Agent.GetMap().Settings.ScrubPeriod, config.ScrubPeriod) },
-		FindOrphans:     n.Shards.FindOrphans, IsRevoked: n.Agent.IsRevoked, OnEpochChange: n.Agent.SendHeartbeat, OnFillChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
-	}); err != nil {
-		return fmt.Errorf("open the chunk store: %w", err)
-	}
-	sources.store.Store(n.Chunks)
-	n.application = &application{agent: n.Agent, shards: n.Shards, leaders: map[clustermap.ShardID]leadership{}}
-	if n.Host, err = replication.Open(replication.Config{
-		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Incarnation: n.Identity.Incarnation,
-		Disk: config.SSD, JournalCapacity: config.JournalCapacity, JournalExtentSize: config.JournalExtentSize, Store: config.Store,
-		Server: config.Server, Transport: config.Transport, Application: n.application, Maps: n.Agent, OnFailure: config.OnFailure,
-		TruncationLogSize: config.TruncationLogSize, SnapshotChunkSize: config.SnapshotChunkSize, ScrubInterval: config.ScrubPeriod,
-		CanServe: n.canLead, RollbackMarkerStore: n.Chunks, StagingCode: config.StagingCode, Governor: config.governor,
-	}); err != nil {
-		return fmt.Errorf("open the replicas: %w", err)
-	}
-	return nil
 }
