@@ -28,6 +28,8 @@ type connectionFlags struct {
 	Directory string   `name:"dir" type:"path" placeholder:"DIR" xor:"connection" help:"Directory of a local cluster."`
 	Addresses []string `name:"address" placeholder:"HOST:PORT" xor:"connection" help:"Nodes of a deployed cluster; the default is STRIPESEAL_ADDRESS. The credential is read from STRIPESEAL_ACCESS_KEY and STRIPESEAL_SECRET_KEY."`
 	TLSCA     string   `name:"tls-ca" env:"STRIPESEAL_CA_FILE" placeholder:"FILE" help:"With --address: use TLS and trust the CA certificates in FILE."`
+	// nodeSecret, unless nil, replaces the other flags in openEndpoint.
+	nodeSecret *nodeSecretFlags
 }
 
 func (f *connectionFlags) getClientConfig() (client.Config, error) {
@@ -65,6 +67,10 @@ func (f *connectionFlags) dial(ctx context.Context) (*client.Client, error) {
 // openEndpoint returns a transport for administrative requests, and the addresses of the selected
 // cluster. The caller closes the endpoint.
 func (f *connectionFlags) openEndpoint() (*rpc.Endpoint, []string, error) {
+	if f.nodeSecret != nil {
+		connection, err := f.nodeSecret.connectAsNode()
+		return connection.endpoint, connection.seeds, err
+	}
 	config, err := f.getClientConfig()
 	if err != nil {
 		return nil, nil, err

@@ -36,10 +36,12 @@ func (c *nodeUndrainCommand) Run(ctx context.Context) error {
 
 type nodeRemoveCommand struct {
 	nodeSelection
+	nodeSecretFlags
 	Force bool `help:"Remove a node that still holds data. It counts as one failure until repair ends."`
 }
 
 func (c *nodeRemoveCommand) Run(ctx context.Context) error {
+	c.applyTo(&c.connectionFlags)
 	request := control.AdminRequest{Action: control.RemoveNode}
 	if !c.Force {
 		current, err := c.getStatus(ctx)

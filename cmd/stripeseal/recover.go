@@ -7,19 +7,19 @@ import (
 	"os"
 	"slices"
 
+	"al.essio.dev/pkg/shellescape"
+
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/recovery"
 	"stripeseal/internal/node"
 	"stripeseal/internal/tools/localcluster"
-	"stripeseal/internal/transport/authority"
 	"stripeseal/internal/transport/rpc"
 )
 
 type recoverCommand struct {
 	connectionFlags
-	Authority    string               `xor:"connection" type:"path" placeholder:"DIR" help:"After the loss of every SSD: use the node secret of the authority in DIR."`
-	Config       string               `xor:"connection" type:"path" placeholder:"FILE" help:"Instead, use that of a node's configuration."`
+	nodeSecretFlags
 	Nodes        []string             `placeholder:"HOST:PORT" help:"With --authority or --config: the addresses of all nodes. The default is the seeds."`
 	AbandonShard []clustermap.ShardID `placeholder:"ID" help:"Let a shard that has neither a copy nor a checkpoint restart empty. That discards all of its tiles."`
 	AbandonNode  []clustermap.NodeID  `placeholder:"ID" help:"Give up any newer checkpoint on the missing capacity disks of a node. If it does not answer, it must be stopped, not merely cut off."`
@@ -33,15 +33,14 @@ func (c *recoverCommand) Help() string {
 
 func (c *recoverCommand) Run(ctx context.Context) error {
 	command := &recovery.Command{Scheduler: sched.Real{}, Output: os.Stdout, AbandonedShards: c.AbandonShard, AbandonedNodes: c.AbandonNode}
+	command.CommandLine = shellescape.QuoteCommand(os.Args)
 	var endpoint *rpc.Endpoint
 	var err error
 	switch {
-	case c.Authority != "":
-		endpoint, err = connectWithAuthority(c.Authority, command)
-	case c.Config != "":
-		var config node.FileConfig
-		config, endpoint, err = openNodeEndpoint(c.Config)
-		command.Addresses, command.NodeSecrets = config.Seeds, []string{config.NodeSecret, config.AcceptedNodeSecret}
+	case c.hasNodeSecret():
+		var connection nodeConnection
+		connection, err = c.connectAsNode()
+		endpoint, command.Addresses, command.NodeSecrets = connection.endpoint, connection.seeds, connection.secrets
 	case len(c.Nodes) > 0:
 		return errors.New("--nodes requires --authority or --config")
 	case c.Directory != "":
@@ -58,19 +57,6 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		command.Addresses = c.Nodes
 	}
 	return command.Recover(ctx, c.Yes)
-}
-
-func connectWithAuthority(directory string, command *recovery.Command) (*rpc.Endpoint, error) {
-	issuer, err := authority.Load(directory)
-	if err != nil {
-		return nil, err
-	}
-	tlsConfig, err := issuer.NewDialerConfig()
-	if err != nil {
-		return nil, err
-	}
-	command.Addresses, command.NodeSecrets = issuer.Seeds, []string{issuer.NodeSecret}
-	return rpc.NewEndpoint(rpc.Config{NodeSecret: issuer.NodeSecret, TLS: tlsConfig})
 }
 
 func (c *recoverCommand) connectToLocalCluster(command *recovery.Command) (*rpc.Endpoint, error) {

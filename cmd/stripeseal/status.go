@@ -7,10 +7,12 @@ import (
 
 type statusCommand struct {
 	connectionFlags
+	nodeSecretFlags
 	JSON bool `name:"json" help:"Print JSON, with the counters of every node and device."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
+	c.applyTo(&c.connectionFlags)
 	current, err := c.getStatus(ctx)
 	switch {
 	case err != nil:

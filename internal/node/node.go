@@ -167,7 +167,7 @@ func Start(config Config) (*Node, error) {
 	}
 	node.startAudit()
 	status.UsageSource{
-		Scheduler: config.Scheduler, Transport: config.Transport, Maps: node.Agent, AuthorizeAdmin: node.Agent.AuthorizeAdmin, AddUsage: node.Shards.AddUsage,
+		Scheduler: config.Scheduler, Transport: config.Transport, Maps: node.Agent, AuthorizeAdmin: node.Agent.AuthorizeWithLease, AddUsage: node.Shards.AddUsage,
 	}.Serve(clientServer)
 	if config.OnJoined != nil {
 		config.OnJoined(node.Agent)

@@ -6,7 +6,7 @@ import (
 )
 
 func (n *Node) handleEstimateRebalance(accessKey string, goal clustermap.RebalanceGoal) (*status.NodeEstimate, error) {
-	if err := n.Agent.AuthorizeAdmin(accessKey, ""); err != nil {
+	if err := n.Agent.AuthorizeWithLease(accessKey, ""); err != nil {
 		return nil, err
 	}
 	return &status.NodeEstimate{Geometry: n.Shards.Stripes.GetGroups().Geometry, Shards: n.Shards.EstimateRebalance(goal)}, nil

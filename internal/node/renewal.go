@@ -89,7 +89,7 @@ func (r *renewer) authorize(accessKey string) error {
 	if r.tlsConfigs.RPC == nil {
 		return errors.New("the node does not use TLS")
 	}
-	return r.node.Load().Agent.AuthorizeAdmin(accessKey, "")
+	return r.node.Load().Agent.AuthorizeWithLease(accessKey, "")
 }
 
 func (r *renewer) offerKey(accessKey string, _ struct{}) (offer keyOffer, err error) {

@@ -27,7 +27,7 @@ func (n *Node) GetNodeReport() control.NodeReport {
 }
 
 func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (*status.NodeReport, error) {
-	if err := n.Agent.AuthorizeAdmin(accessKey, ""); err != nil {
+	if err := n.Agent.AuthorizeWithLease(accessKey, ""); err != nil {
 		return nil, err
 	}
 	publicMap, nodesVersion := n.Agent.GetPublicMap()

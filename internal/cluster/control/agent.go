@@ -223,7 +223,7 @@ func (a *Agent) runRefreshes() {
 		var response leaderResponse
 		if response, next.err = a.callLeader(leaderRequest{}, refreshTimeout); response.IsInMinority && !a.HasCurrentCredentials() {
 			// A new leader has not heard from half of the nodes yet, and a client's request may be waiting for the lease.
-			a.waitForLease()
+			a.WaitForLease()
 		}
 		next.done.Set()
 	}

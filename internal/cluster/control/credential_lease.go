@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -75,6 +77,36 @@ func (l *leader) isInMinority(current *state) bool {
 	})
 }
 
+// checkMinorityChange refuses the changes that could turn a minority into a majority, which would then serve beside a
+// forced recovery of the other side. The sender repeats the request, because a new leader is briefly in the minority.
+func (l *leader) checkMinorityChange(current *state, request *leaderRequest) error {
+	isForced := request.HasNodeSecret && request.Admin.CheckedVersion == 0
+	if action := request.Admin.Action; action != DrainNode && (action != RemoveNode || isForced) {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isInMinority(current) {
+		return nil
+	}
+	return errors.New("its leader hears from fewer than half of the nodes, and the others may be serving behind a partition; " +
+		"start them, or if the node is stopped permanently, run `stripeseal node remove --force` with --config or --authority")
+}
+
+// ErrNodeSecretRequired is the refusal of a request that only a node with a lease accepts with an access key.
+var ErrNodeSecretRequired error = protocol.NewError(protocol.StatusDenied,
+	"this needs the node secret, from --config or --authority, because %s", clustermap.StaleCredentialsMessage)
+
+// AuthorizeWithLease is AuthorizeAdmin for a request that the node answers by itself. Without a lease, the nodes that it
+// does not reach may be running behind a partition, and may have revoked the credential.
+func (a *Agent) AuthorizeWithLease(accessKey, bucket string) error {
+	err := a.AuthorizeAdmin(accessKey, bucket)
+	if err == nil && accessKey != "" && !a.HasCurrentCredentials() {
+		return ErrNodeSecretRequired
+	}
+	return err
+}
+
 // HasCurrentCredentials reports whether the node's map has every revocation that is older than the lease time.
 func (a *Agent) HasCurrentCredentials() bool { return a.getRemainingLease() > 0 }
 
@@ -109,8 +141,8 @@ func (a *Agent) runLeaseVoterPolls() {
 	}
 }
 
-// waitForLease polls the lease voters, and waits until a new leader must have had the heartbeats of all running nodes.
-func (a *Agent) waitForLease() {
+// WaitForLease polls the lease voters, and waits until a new leader must have had the heartbeats of all running nodes.
+func (a *Agent) WaitForLease() {
 	const checkInterval = 5 * time.Millisecond
 	scheduler := a.config.Scheduler
 	scheduler.Go(a.pollLeaseVoters)

@@ -23,6 +23,7 @@ const (
 	kindCounters = 'c'
 	kindHeader   = 'h' // a delta without records
 	kindNode     = 'n'
+	kindPart     = 'p' // a commandPart's Content, as it is
 	kindRequests = 'r'
 	kindShard    = 's'
 )
@@ -39,6 +40,8 @@ type command struct {
 	Delta     *delta             `json:"delta,omitempty"`
 	RequestID protocol.RequestID `json:"request_id,omitzero"`
 	Counters  []CounterRecord    `json:"counters,omitempty"`
+	// Part needs feature level 3.
+	Part *commandPart `json:"part,omitempty"`
 }
 
 // group is this node's replica of the control group.
@@ -50,7 +53,9 @@ type group struct {
 	state      *state
 	requestIDs []protocol.RequestID
 	counters   counterTable
-	leader     *leader
+	// parts is the beginning of a command that takes several entries.
+	parts  [][]byte
+	leader *leader
 }
 
 // NewStateMachine returns the state machine of the node's replica of the control group.
@@ -94,6 +99,7 @@ func (g *group) Load(uint64) ([]replication.PayloadRef, error) {
 	stored := delta{Format: clustermap.Level1}
 	var requestIDs []protocol.RequestID
 	var counters []CounterRecord
+	var parts [][]byte
 	for isValid := iterator.SeekGE(StateSpan.Start); isValid && err == nil; isValid = iterator.Next() {
 		switch value := iterator.Value(); iterator.Key()[1] {
 		case kindAccess:
@@ -106,6 +112,8 @@ func (g *group) Load(uint64) ([]replication.PayloadRef, error) {
 			err = json.Unmarshal(value, &stored)
 		case kindNode:
 			err = appendDecoded(&stored.Nodes, value)
+		case kindPart:
+			parts = append(parts, slices.Clone(value))
 		case kindRequests:
 			err = json.Unmarshal(value, &requestIDs)
 		case kindShard:
@@ -121,7 +129,7 @@ func (g *group) Load(uint64) ([]replication.PayloadRef, error) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.state, g.requestIDs, g.counters = loaded, requestIDs, nil
+	g.state, g.requestIDs, g.counters, g.parts = loaded, requestIDs, nil, parts
 	for _, record := range counters {
 		g.counters.set(record)
 	}
@@ -148,7 +156,14 @@ func (g *group) Apply(entries []replication.Entry, batch kv.Batch) error {
 	return batch.Commit()
 }
 
+func encodeKey(kind byte, id uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte{keyOwner, kind}, id)
+}
+
 func (g *group) applyCommand(applied *command, batch kv.Batch) error {
+	if applied.Part != nil {
+		return g.applyPart(applied.Part, batch)
+	}
 	next, err := g.state.apply(applied.Delta)
 	if err != nil {
 		return err
@@ -156,7 +171,7 @@ func (g *group) applyCommand(applied *command, batch kv.Batch) error {
 	store := func(kind byte, id uint32, record any) {
 		value, encodeErr := json.Marshal(record)
 		err = errors.Join(err, encodeErr)
-		batch.Set(binary.BigEndian.AppendUint32([]byte{keyOwner, kind}, id), value)
+		batch.Set(encodeKey(kind, id), value)
 	}
 	if changes := applied.Delta; next != g.state {
 		g.state = next

@@ -154,7 +154,7 @@ func (a *Agent) handleAdminRequest(accessKey string, request AdminRequest) (Admi
 	if err := a.AuthorizeAdmin(accessKey, ""); err != nil {
 		return AdminResponse{}, err
 	}
-	switch result, failure := a.callLeader(leaderRequest{Admin: &request}, changeTimeout); {
+	switch result, failure := a.callLeader(leaderRequest{Admin: &request, HasNodeSecret: accessKey == ""}, changeTimeout); {
 	case failure != nil && failure.Status == protocol.StatusInterrupted:
 		return AdminResponse{}, fmt.Errorf("the outcome is unknown: %w", failure)
 	case failure != nil && failure.Status == protocol.StatusInvalid && request.Action == RevokeCredential:
@@ -179,7 +179,7 @@ func (a *Agent) handleAdminRequest(accessKey string, request AdminRequest) (Admi
 }
 
 func (a *Agent) handleCounters(accessKey string, request countersRequest) ([]CounterRecord, error) {
-	if err := a.AuthorizeAdmin(accessKey, ""); err != nil {
+	if err := a.AuthorizeWithLease(accessKey, ""); err != nil {
 		return nil, err
 	}
 	if len(request.Counters) > 0 {

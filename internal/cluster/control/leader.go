@@ -111,11 +111,23 @@ func (l *leader) commit(plan func(current *state) (command, error)) error {
 	if err != nil || (entry.Delta == nil && len(entry.Counters) == 0) {
 		return err
 	}
+	entry.Format = l.group.getState().Settings.GetLevel()
+	if err = l.propose(entry); err == nil && entry.Delta != nil {
+		l.publishSignal.Notify()
+	}
+	return err
+}
+
+// propose requires l.commitLock, and returns once entry is applied.
+func (l *leader) propose(entry command) error {
 	pending := &proposal{sequence: l.getProposal().sequence + 1}
-	entry.Format, entry.Term, entry.Sequence = l.group.getState().Settings.GetLevel(), l.term, pending.sequence
+	entry.Term, entry.Sequence = l.term, pending.sequence
 	encoded, err := json.Marshal(entry)
 	if err != nil {
 		return err
+	}
+	if len(encoded) > replication.MaxCommandSize && mayCommitInParts(l.group.getState(), entry.Delta) {
+		return l.proposeInParts(encoded)
 	}
 	l.proposal.Store(pending)
 	if _, err := l.group.replica.Propose(l.term, replication.Proposal{Command: encoded}); err != nil {
@@ -124,9 +136,6 @@ func (l *leader) commit(plan func(current *state) (command, error)) error {
 	}
 	if err := l.waitForProposal(); err != nil {
 		return protocol.NewError(protocol.StatusInterrupted, "%v", err)
-	}
-	if entry.Delta != nil {
-		l.publishSignal.Notify()
 	}
 	return nil
 }
@@ -192,7 +201,12 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 	case request.Admin != nil && request.Admin.Action == ConfirmTime:
 		err = l.confirmTime(request.Admin)
 	case request.Admin != nil:
-		plan := func(current *state) (*delta, error) { return planAdminChange(current, request.Admin) }
+		plan := func(current *state) (*delta, error) {
+			if err := l.checkMinorityChange(current, request); err != nil {
+				return nil, err
+			}
+			return planAdminChange(current, request.Admin)
+		}
 		err = l.commitChange(request.Admin.ID, sched.Forever, l.subjects.applyFence(request.Admin.Fence, listAdminSubjects(request.Admin), true, plan))
 	case request.Recovery != nil:
 		err = l.commitChange(request.Recovery.ID, sched.Forever, func(current *state) (*delta, error) { return planRecovery(current, &request.Recovery.RecoveryChange) })

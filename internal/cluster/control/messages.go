@@ -53,6 +53,8 @@ type leaderRequest struct {
 	Split        *splitRequest           `json:"split,omitempty"`
 	Counters     []NodeCounters          `json:"counters,omitempty"`
 	Recovery     *recoveryRequest        `json:"recovery,omitempty"`
+	// HasNodeSecret means that the sender of Admin has authenticated as a node.
+	HasNodeSecret bool `json:"has_node_secret,omitempty"`
 	// RenewedBucket is that of protocol.GetMapRequest.
 	RenewedBucket string `json:"renewed_bucket,omitempty"`
 	// MaxLevel is the highest feature level of the sender.

@@ -21,8 +21,6 @@ type planRequest struct {
 
 func (r planRequest) hasAddresses() bool { return len(r.Addresses) > 0 }
 
-func (r planRequest) hasAbandonedNodes() bool { return len(r.AbandonedNodes) > 0 }
-
 // executeRequest is what the operator has approved. A recovery that needs more fails.
 type executeRequest struct {
 	planRequest

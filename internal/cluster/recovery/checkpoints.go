@@ -4,23 +4,17 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/checkpoint"
-	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/kv"
 )
 
-const (
-	// maxUnlistedCount is the number of nodes whose disks may be missing without hiding a whole stripe.
-	maxUnlistedCount = 2
-	// searchConcurrency limits the shards whose chunks are listed at a time.
-	searchConcurrency = 16
-)
+// searchConcurrency limits the shards whose chunks are listed at a time.
+const searchConcurrency = 16
 
 // CheckpointSource is where a shard continues from if no node has its index.
 type CheckpointSource struct {
@@ -39,16 +33,10 @@ func (c *CheckpointSource) isEmpty() bool { return c.Head == checkpoint.PartID{}
 type checkpointSearch struct {
 	source CheckpointSource
 	// unlisted is the nodes that may have more chunks.
-	unlisted []clustermap.NodeID
-	// replacedCount is the sum of countBlankMachines and countNewerDisks.
-	replacedCount int
-	generation    clustermap.Generation
+	unlisted   []clustermap.NodeID
+	generation clustermap.Generation
 	// own is the manifest of source if the shard itself has written it.
 	own *checkpoint.Manifest
-	// incomplete is a later checkpoint of the shard that lacks chunks, or nil.
-	incomplete *checkpoint.Manifest
-	// isConclusive means that a later checkpoint than source would have a chunk on the searched disks, and none has.
-	isConclusive bool
 }
 
 // isBehind reports whether a checkpoint, which may be nil, has entries that the copy lacks, which an old member's may for days.
@@ -105,19 +93,9 @@ func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard
 	search := checkpointSearch{
 		source: CheckpointSource{Shard: record.ID, HasChunks: hasSegments}, unlisted: s.listUnlisted(inventory), generation: inventory.GetGeneration(),
 	}
-	hasIncomplete := false
 	for candidate := record; ; candidate = s.clusterMap.GetShard(candidate.SplitFrom) {
-		manifest, incomplete, err := inventory.SearchHeads(record.Range)
-		// A checkpoint follows every seal, and a small one may be wholly on unlisted nodes.
-		if term := inventory.GetLastSegmentTerm(); candidate == record && term > cmp.Or(incomplete, manifest, &checkpoint.Manifest{}).Term {
-			incomplete = &checkpoint.Manifest{Term: term}
-		}
-		if hasIncomplete = hasIncomplete || incomplete != nil; candidate == record {
-			search.incomplete = incomplete
-		}
-		search.replacedCount = countBlankMachines(inventory) + countNewerDisks(inventory, manifest)
+		manifest, err := inventory.FindNewest(record.Range)
 		if manifest.HasRecords() {
-			search.isConclusive = !hasIncomplete && s.listsEveryLaterHead(inventory, manifest)
 			search.source = CheckpointSource{Shard: candidate.ID, Head: manifest.GetHead(), Time: time.UnixMilli(manifest.Time).UTC().Truncate(time.Second)}
 		}
 		if manifest.HasRecords() && candidate == record {
@@ -165,49 +143,6 @@ func (s *survey) listUnlisted(inventory *checkpoint.Inventory) (unlisted []clust
 	return unlisted
 }
 
-// countBlankMachines counts the machines without labels. Those that they replace may have had the other chunks of a head on unlisted nodes.
-func countBlankMachines(inventory *checkpoint.Inventory) (count int) {
-	for _, listing := range inventory.Listings {
-		if listing.NodeID == 0 && !listing.HasFailedDisk {
-			count++
-		}
-	}
-	return count
-}
-
-// countNewerDisks counts the listed nodes with a disk that may have been formatted after newest, which may be nil. The disk that
-// it replaces may have had a chunk of a later head.
-func countNewerDisks(inventory *checkpoint.Inventory, newest *checkpoint.Manifest) (count int) {
-	// An earlier release marks no head as wide, and its labels have no FormatTime.
-	mayBeOfEarlierRelease := newest.HasRuns() && !inventory.HasWideHead(newest)
-	newest = cmp.Or(newest, &checkpoint.Manifest{})
-	for _, listing := range inventory.Listings {
-		mayBeNewer := listing.FormatTime > max(newest.Time, newest.MapTime) || mayBeOfEarlierRelease && listing.NodeID != 0
-		if mayBeNewer && !listing.HasFailedDisk {
-			count++
-		}
-	}
-	return count
-}
-
-// listsEveryLaterHead reports whether inventory has a chunk of each head after that of newest, which may be nil. A head is
-// narrower than checkpoint.MinPartWidth, and wholly on unlisted nodes, only if at most one listed node took chunks.
-func (s *survey) listsEveryLaterHead(inventory *checkpoint.Inventory, newest *checkpoint.Manifest) bool {
-	// That takes three more failures.
-	const minWritableCount = 4
-	writableCount := 0
-	for _, listing := range inventory.Listings {
-		node := s.clusterMap.GetNode(listing.NodeID)
-		if node == nil {
-			return false // The chunk may have been on the machine that this blank one replaces.
-		}
-		if node.State == clustermap.NodeUp && node.CanStoreChunks() && node.FillPercent < chunkstore.FullPercent && !listing.HasFailedDisk {
-			writableCount++
-		}
-	}
-	return inventory.HasWideHead(newest) && len(s.listUnlisted(inventory))+countNewerDisks(inventory, newest) < checkpoint.MinPartWidth && writableCount >= minWritableCount
-}
-
 // planFromCheckpoint gives group its source, or returns why it has none.
 func (s *survey) planFromCheckpoint(group *Group, record clustermap.Shard) (problem string) {
 	search, isSearched := s.searches[record.ID]
@@ -219,8 +154,6 @@ func (s *survey) planFromCheckpoint(group *Group, record clustermap.Shard) (prob
 	case !isSearched, !isAbandoned && search.source.HasChunks:
 		return fmt.Sprintf("no node that serves has its index, and it has no readable checkpoint; start one of the nodes %v with its SSD, "+
 			"or add --abandon-shard %d to discard all of its tiles", record.Nodes, record.ID)
-	case search.source.isEmpty() && len(search.unlisted) > maxUnlistedCount:
-		return "no node that serves has its index or a readable checkpoint; " + s.describeSearchRemedy(search.unlisted)
 	case slices.Contains(s.options.RefusedShards, record.ID):
 		return "the approved plan has no source for it; run the command again"
 	}
@@ -235,62 +168,9 @@ func (s *survey) planFromCheckpoint(group *Group, record clustermap.Shard) (prob
 	return ""
 }
 
-// findHiddenCheckpoint returns a problem if a checkpoint that is newer than the source of group may be readable with the unlisted nodes.
-func (s *survey) findHiddenCheckpoint(group *Group) (problem string) {
-	if isControl(group.Shard) {
-		return s.mapProblem
-	}
-	search := s.searches[group.Shard]
-	if group.parent != 0 {
-		return ""
-	}
-	mayBeOutdated := group.Checkpoint != nil || !slices.ContainsFunc(group.Copies, hasRunWithLeader) || group.Copies[0].isBehind(search.incomplete)
-	// A running survivor may have been paused or cut off, and this many nodes can have a whole head of this release.
-	mayBeOutdated = mayBeOutdated || len(search.unlisted) >= checkpoint.MinPartWidth
-	return s.describeUnsearchedNodes(search.unlisted, search.replacedCount, mayBeOutdated && !search.isConclusive)
-}
-
-// hasRunWithLeader is false for a copy that may have been stopped for any time.
-func hasRunWithLeader(surviving Copy) bool { return surviving.Age != nil }
-
-func (s *survey) isAbandoned(id clustermap.NodeID) bool {
-	return slices.Contains(s.options.AbandonedNodes, id)
-}
-
 // countMembers counts the nodes that are not removed.
 func countMembers(current *clustermap.Map) int {
 	return len(slices.DeleteFunc(slices.Clone(current.Nodes), func(node clustermap.Node) bool { return node.State == clustermap.NodeRemoved }))
-}
-
-// describeUnsearchedNodes returns a problem if the unlisted nodes can hide all surviving chunks of a checkpoint, and either are most
-// nodes or the source mayBeOutdated.
-func (s *survey) describeUnsearchedNodes(unlisted []clustermap.NodeID, replacedCount int, mayBeOutdated bool) (problem string) {
-	unsearched := slices.DeleteFunc(slices.Clone(unlisted), s.isAbandoned)
-	if len(unlisted)+replacedCount <= maxUnlistedCount || len(unsearched) == 0 || !mayBeOutdated && 2*len(unlisted) <= countMembers(s.clusterMap) {
-		return ""
-	}
-	return fmt.Sprintf("it may have a newer checkpoint than the readable state; %s, "+
-		"or add --abandon-node ID for each whose missing disks are destroyed", s.describeSearchRemedy(unsearched))
-}
-
-// describeSearchRemedy returns the steps after which all capacity disks of the unlisted nodes can be searched.
-func (s *survey) describeSearchRemedy(unlisted []clustermap.NodeID) string {
-	var stopped, running []clustermap.NodeID
-	for _, id := range unlisted {
-		if s.nodes[id-1].Incarnation == 0 {
-			stopped = append(stopped, id)
-		} else {
-			running = append(running, id)
-		}
-	}
-	var steps []string
-	if len(stopped) > 0 {
-		steps = append(steps, fmt.Sprintf("start the nodes %v with their capacity disks", stopped))
-	}
-	if len(running) > 0 {
-		steps = append(steps, fmt.Sprintf("return the offline, failed or rebuilding capacity disks of the running nodes %v to service", running))
-	}
-	return strings.Join(steps, " and ")
 }
 
 // keepsPayloads reports whether the best copy is the source, or an earlier state of the same log.

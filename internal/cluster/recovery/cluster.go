@@ -90,7 +90,7 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 	if err != nil {
 		return nil, err
 	}
-	current, blankCount := imported.GetMap(), countBlankMachines(inventory)
+	current := imported.GetMap()
 	answers := &survey{clusterMap: current, nodes: make([]nodeSurvey, len(current.Nodes)), options: c.newPlanRequest()}
 	for index, node := range current.Nodes {
 		probeIndex := slices.IndexFunc(probes, func(probe control.NodeProbe) bool { return probe.Address == node.Address })
@@ -104,9 +104,7 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 			answers.nodes[index] = nodeSurvey{Incarnation: probe.Incarnation, isEmpty: true, maxLevel: probe.MaxLevel}
 		}
 	}
-	if err := answers.checkHiddenMap(inventory, blankCount); err != nil {
-		return nil, err
-	}
+	answers.mapUnlisted = answers.listUnlisted(inventory)
 	finder.ClusterID = current.ClusterID
 	if err := answers.searchCheckpoints(finder, answers.listSearchedShards(answers.buildPlan(selectAll), nil)); err != nil {
 		return nil, err
@@ -123,10 +121,7 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 	plan.Revoked = slices.DeleteFunc(slices.Clone(current.Nodes), func(node clustermap.Node) bool {
 		return node.State == clustermap.NodeRemoved || answers.nodes[node.ID-1].isEmpty
 	})
-	if _, err := io.WriteString(c.Output, formatPlan(plan, isApproved)); err != nil || !isApproved {
-		return nil, err
-	}
-	if err := plan.checkControlGroup(); err != nil {
+	if err := c.printPlan(plan, isApproved); err != nil || !isApproved {
 		return nil, err
 	}
 	if err := imported.Force(c.Scheduler, c.Transport, answers.buildChange(&Plan{Groups: plan.Groups[:1], Revoked: plan.Revoked})); err != nil {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ type Command struct {
 	Transport rpc.Transport
 	Addresses []string
 	Output    io.Writer
+	// CommandLine is how the operator has started the command, quoted for a shell.
+	CommandLine string
 	// NodeSecrets, if not empty, means that Transport has the first of them, and that Addresses is all nodes.
 	// Only then can a cluster be recovered in which no node has a map.
 	NodeSecrets []string
@@ -83,10 +86,26 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 		_, err := fmt.Fprintln(c.Output, "Every group has a quorum, so nothing is recovered by force. Nothing has been changed.")
 		return err
 	}
-	if _, err := io.WriteString(c.Output, formatPlan(plan, isApproved)); err != nil || !isApproved {
+	if err := c.printPlan(plan, isApproved); err != nil || !isApproved {
 		return err
 	}
 	return c.executePlan(ctx, coordinator, plan, approvePlan(options, plan))
+}
+
+// printPlan returns an error if plan is approved, but no part of it can be executed.
+func (c *Command) printPlan(plan *Plan, isApproved bool) error {
+	if _, err := io.WriteString(c.Output, formatPlan(plan)); err != nil {
+		return err
+	}
+	if !isApproved {
+		nextStep := cmp.Or(c.formatAbandonment(plan), " Run this command with --yes to execute the plan.")
+		_, err := fmt.Fprintf(c.Output, "\nNothing has been changed.%s\n", nextStep)
+		return err
+	}
+	if err := plan.checkControlGroup(); err != nil {
+		return fmt.Errorf("%w%s", err, c.formatAbandonment(plan))
+	}
+	return nil
 }
 
 // waitForCoordinator returns the address of a node of this release that serves clients.
@@ -113,9 +132,6 @@ func (c *Command) fetchPlan(ctx context.Context, options planRequest) (plan *Pla
 }
 
 func (c *Command) executePlan(ctx context.Context, coordinator string, plan *Plan, request executeRequest) error {
-	if err := plan.checkControlGroup(); err != nil {
-		return err
-	}
 	done, err := rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, rpc.MethodExecuteRecovery, executionTimeout, request)
 	if err == nil {
 		err = c.reportLosses(ctx, coordinator, done)
@@ -129,7 +145,10 @@ func (c *Command) executePlan(ctx context.Context, coordinator string, plan *Pla
 			problems = append(problems, fmt.Errorf("%s is not recovered: %s", formatGroupName(group.Shard), group.Problem))
 		}
 	}
-	return errors.Join(problems...)
+	if len(problems) > 0 {
+		return fmt.Errorf("%w%s", errors.Join(problems...), c.formatAbandonment(done))
+	}
+	return nil
 }
 
 func (c *Command) reportLosses(ctx context.Context, coordinator string, done *Plan) error {

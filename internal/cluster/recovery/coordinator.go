@@ -18,7 +18,6 @@ import (
 	"stripeseal/internal/monitoring/auditlog"
 	"stripeseal/internal/object"
 	"stripeseal/internal/storage/checkpoint"
-	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -99,16 +98,15 @@ func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(access
 				s.Audit.AddAct(event, request)
 			}
 		}()
-		if err := s.Agent.AuthorizeAdmin(sender.AccessKey, ""); err != nil {
+		if sender.AccessKey != "" && !s.Agent.HasCurrentCredentials() {
+			s.Agent.WaitForLease() // The node may have just started.
+		}
+		if err := s.Agent.AuthorizeWithLease(sender.AccessKey, ""); err != nil {
 			return response, err
 		}
 		// Only a holder of the node secret may have this node dial other addresses with it.
 		if options, isPlanned := any(request).(interface{ hasAddresses() bool }); isPlanned && options.hasAddresses() && sender.AccessKey != "" {
 			return response, errors.New("a recovery with a list of nodes needs the node secret")
-		}
-		// The abandoned nodes may be running behind a partition, and may have revoked the credential.
-		if options, isPlanned := any(request).(interface{ hasAbandonedNodes() bool }); isPlanned && options.hasAbandonedNodes() && sender.AccessKey != "" && !s.Agent.HasCurrentCredentials() {
-			return response, protocol.NewError(protocol.StatusDenied, "--abandon-node needs the node secret, from --config or --authority, because %s", clustermap.StaleCredentialsMessage)
 		}
 		acquireLock(s.executionLock)
 		defer s.executionLock.Release(1)
@@ -183,7 +181,7 @@ func (s *Service) planRecovery(options planRequest, isSelected func(clustermap.S
 			return nil, nil, err
 		}
 		answers.options = options
-		answers.searches, answers.searchedAddresses, answers.mapProblem = searched.searches, searched.searchedAddresses, searched.mapProblem
+		answers.searches, answers.searchedAddresses, answers.mapUnlisted = searched.searches, searched.searchedAddresses, searched.mapUnlisted
 		plan := answers.buildPlan(isSelected)
 		needed := surveyRequest{SetAsideShards: answers.listSearchedShards(plan, request.SetAsideShards), ProbedAddresses: answers.listUnresponsive()}
 		switch silenceErr := answers.checkUnresponsiveNodes(s.Identity.NodeID); {
@@ -268,6 +266,7 @@ func (s *Service) executeRecovery(accessKey string, request executeRequest) (*Pl
 			return nil, err
 		}
 		done.Groups, done.Revoked = append(done.Groups, plan.Groups...), append(done.Revoked, plan.Revoked...)
+		done.Unlisted = clustermap.UniteNodes(slices.Concat(done.Unlisted, plan.Unlisted))
 		plan.Groups = slices.DeleteFunc(plan.Groups, hasProblem)
 		switch {
 		case len(plan.Groups) == 0:

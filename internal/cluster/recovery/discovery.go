@@ -75,14 +75,3 @@ func (s *survey) checkUnresponsiveNodes(coordinator clustermap.NodeID) error {
 	}
 	return nil
 }
-
-// findServingQuorum returns a problem if the members that do not answer may be serving clients behind a partition.
-func (s *survey) findServingQuorum(record clustermap.Shard) (problem string) {
-	mayRun := func(id clustermap.NodeID) bool { return s.isUnresponsive(id) && !s.isAbandoned(id) }
-	members := slices.DeleteFunc(slices.Clone(record.Nodes), func(id clustermap.NodeID) bool { return !mayRun(id) })
-	if len(members) < clustermap.QuorumSize || !control.CanRenewLease(s.clusterMap, mayRun) {
-		return ""
-	}
-	return fmt.Sprintf("so many nodes do not answer that its members %v may be serving clients behind a partition; "+
-		"start more nodes, or add --abandon-node ID for each that is stopped", members)
-}

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"errors"
-	"maps"
 	"slices"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -35,23 +34,11 @@ func (s *Service) fetchStoredMap(answers *survey, finder checkpoint.Finder) (isN
 	if newest != nil && newest.GetMap().Version > answers.clusterMap.Version {
 		return true, s.Agent.InstallMap(newest)
 	}
+	answers.mapUnlisted = answers.listUnlisted(inventory)
 	// Every running node receives each version, so a majority of the nodes outweighs an unreadable checkpoint.
 	nodes := answers.clusterMap.Nodes
 	if serving := slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.Node) bool { return !answers.isServing(node.ID) }); 2*len(serving) > len(nodes) {
 		return false, nil
 	}
-	return false, errors.Join(err, answers.checkHiddenMap(inventory, countBlankMachines(inventory)))
-}
-
-// checkHiddenMap sets mapProblem if the newest checkpoint of the map may be readable only with disks that were not searched.
-func (s *survey) checkHiddenMap(inventory *checkpoint.Inventory, blankCount int) error {
-	newest, incomplete, err := inventory.SearchHeads(checkpoint.MapKeys)
-	copies := s.collectCopies()
-	own := copies[checkpoint.MapShard]
-	hasEvidence := incomplete != nil && (len(own) == 0 || !own[0].HasState || own[0].isBehind(incomplete))
-	hasRunningNode := slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(copies))...), hasRunWithLeader)
-	unlisted := s.listUnlisted(inventory)
-	isConclusive := incomplete == nil && len(unlisted)+blankCount < checkpoint.MinPartWidth && s.listsEveryLaterHead(inventory, newest)
-	s.mapProblem = s.describeUnsearchedNodes(unlisted, blankCount+countNewerDisks(inventory, newest), hasEvidence || !hasRunningNode && !isConclusive)
-	return err
+	return false, err
 }

@@ -44,9 +44,9 @@ type survey struct {
 	// searches has the shards for which searchCheckpoints has read the capacity disks.
 	searches          map[clustermap.ShardID]checkpointSearch
 	searchedAddresses []string
-	// mapProblem is why clusterMap may not be the newest map, or empty.
-	mapProblem string
-	options    planRequest
+	// mapUnlisted is the nodes that may have chunks of a newer map than clusterMap.
+	mapUnlisted []clustermap.NodeID
+	options     planRequest
 }
 
 // Copy is a replica or a set-aside state on one node.
@@ -199,7 +199,7 @@ func (s *survey) buildPlan(isSelected func(clustermap.ShardID) bool) *Plan {
 		markUnfilledCopies(record, copies[record.ID], isUndone)
 		group := s.planGroup(record, copies[record.ID], isUsable)
 		plan.Groups = append(plan.Groups, group)
-		plan.Unlisted = clustermap.UniteNodes(slices.Concat(plan.Unlisted, s.searches[record.ID].unlisted))
+		plan.Unlisted = clustermap.UniteNodes(slices.Concat(plan.Unlisted, s.getUnlisted(record.ID)))
 		if group.Problem == "" {
 			plan.RaisesLevel = plan.RaisesLevel || isControl(group.Shard) && s.mayHaveLostFinalization()
 			formerMembers = append(formerMembers, record.Nodes...)
@@ -240,7 +240,7 @@ func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func
 		group.Problem = s.planFromCheckpoint(&group, record)
 	}
 	if group.Problem == "" {
-		group.Problem = cmp.Or(s.findHiddenCheckpoint(&group), s.findServingQuorum(record))
+		group.Problem = s.describeUnsearchedNodes(record)
 	}
 	if isUnreported(record) {
 		if group.Checkpoint == nil {

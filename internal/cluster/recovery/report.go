@@ -109,7 +109,7 @@ func writeLosses(text *strings.Builder, records []clustermap.Shard) {
 	}
 }
 
-func formatPlan(plan *Plan, isApproved bool) string {
+func formatPlan(plan *Plan) string {
 	var text strings.Builder
 	if len(plan.Groups) > 0 {
 		fmt.Fprintf(&text, "Groups without a quorum: %d\n\n", len(plan.Groups))
@@ -139,9 +139,6 @@ func formatPlan(plan *Plan, isApproved bool) string {
 	}
 	if len(plan.Unreported) > 0 {
 		fmt.Fprintf(&text, "\nGroups whose recovery was interrupted before its report: %d\n", len(plan.Unreported))
-	}
-	if !isApproved {
-		text.WriteString("\nNothing has been changed. Run this command with --yes to execute the plan.\n")
 	}
 	return text.String()
 }

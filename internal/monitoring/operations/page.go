@@ -124,6 +124,11 @@ func renderPage(current *status.Status, samples []sample, members []clustermap.N
 
 func (s *Service) serveStatusPage(writer http.ResponseWriter, _ *http.Request) {
 	node, current := s.node.Load(), s.getStatus()
+	if !node.HasCurrentCredentials() {
+		const format = "Health: %s. For details, run `stripeseal status --config FILE`, because %s."
+		http.Error(writer, fmt.Sprintf(format, current.Health, clustermap.StaleCredentialsMessage), http.StatusServiceUnavailable)
+		return
+	}
 	page, err := renderPage(current, s.fetchHistory(), node.Maps.GetMap().Nodes, node.ID)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)

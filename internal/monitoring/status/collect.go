@@ -114,12 +114,12 @@ func Collect(ctx context.Context, scheduler sched.Scheduler, transport rpc.Trans
 	c := newCollector(scheduler, transport)
 	source := c.findMap(ctx, addresses)
 	if source == nil {
-		return c.describeOutage(addresses)
+		return c.explainLeaseRefusals(c.describeOutage(addresses))
 	}
 	observed := c.collectView(ctx, source)
 	summary := observed.summarize(c.recordCounters(ctx, observed), scheduler.WallTime())
 	c.addUsage(ctx, summary, observed)
-	return summary
+	return c.explainLeaseRefusals(summary)
 }
 
 func newCollector(scheduler sched.Scheduler, transport rpc.Transport) *collector {

@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -210,13 +209,6 @@ func (v *Inventory) ReadManifest(head PartID) (*Manifest, error) {
 // FindNewest returns the newest checkpoint that covers keys and has enough chunks of every part, or nil. A head
 // counts even if its writer never committed it, since it describes committed entries.
 func (v *Inventory) FindNewest(keys tile.Range) (*Manifest, error) {
-	newest, _, err := v.SearchHeads(keys)
-	return newest, err
-}
-
-// SearchHeads is FindNewest, and also returns the newest of the later checkpoints, which lack chunks, or nil.
-// incomplete has only its Term if its head is unreadable.
-func (v *Inventory) SearchHeads(keys tile.Range) (newest, incomplete *Manifest, err error) {
 	var narrow *Manifest
 	for _, head := range slices.Backward(slices.SortedFunc(maps.Keys(v.parts), PartID.Compare)) {
 		// Within a generation, a shard's range narrows only once other checkpoints have the rest.
@@ -226,18 +218,15 @@ func (v *Inventory) SearchHeads(keys tile.Range) (newest, incomplete *Manifest, 
 		manifest, err := v.ReadManifest(head)
 		switch {
 		case errors.Is(err, errTooFewChunks):
-			incomplete = cmp.Or(incomplete, &Manifest{Term: head.Term})
 		case err != nil:
-			return nil, nil, err
+			return nil, err
 		case !manifest.Covers(keys):
 			narrow = manifest
 		case !slices.ContainsFunc(slices.Collect(manifest.VisitParts), func(part PartID) bool { return !v.hasEnoughChunks(part) }):
-			return manifest, incomplete, nil
-		default:
-			incomplete = cmp.Or(incomplete, manifest)
+			return manifest, nil
 		}
 	}
-	return nil, incomplete, nil
+	return nil, nil
 }
 
 // MayHaveLaterHead reports whether a disk is unlisted, or has a chunk of a head after that of manifest, which may be nil.
@@ -248,11 +237,6 @@ func (v *Inventory) MayHaveLaterHead(manifest *Manifest) bool {
 		}
 	}
 	return slices.ContainsFunc(v.Listings, func(listing chunkstore.Listing) bool { return listing.HasFailedDisk })
-}
-
-// HasWideHead reports whether the writer of manifest, which may be nil, observed MinPartWidth.
-func (v *Inventory) HasWideHead(manifest *Manifest) bool {
-	return manifest.HasRuns() && v.parts[manifest.GetHead()].Sequence&wideFlag != 0
 }
 
 // MapKeys is a range that every checkpoint of MapShard covers.

@@ -26,6 +26,9 @@ const (
 	Bucket    = "slides"
 )
 
+// OperatorAddress is that of Cluster.Operator.
+const OperatorAddress = "node-secret-holder:1"
+
 // Options describes a cluster. Zero values mean small defaults.
 type Options struct {
 	Seed       uint64
@@ -53,6 +56,8 @@ type Cluster struct {
 	Machines []*Machine
 	// Admin is an endpoint of Main with the admin credential.
 	Admin *simnet.Endpoint
+	// Operator is an endpoint of Main with the node secret.
+	Operator *simnet.Endpoint
 	// ChangeCount increases whenever a process of a machine ends, or finishes a reload.
 	ChangeCount int
 	// WrapStatus, if not nil, runs each collection of GetStatus.
@@ -77,6 +82,7 @@ func Run(t testing.TB, options Options, scenario func(c *Cluster)) uint64 {
 	c := &Cluster{T: t, World: world, Network: simnet.New(world), options: options}
 	if err := world.Run(time.Hour, func(process *sim.Process) {
 		c.Main, c.Admin = process, c.Network.Attach(process, "admin:1", AccessKey)
+		c.Operator = c.Network.Attach(process, OperatorAddress, "")
 		for range options.NodeCount {
 			c.AddMachine()
 		}
@@ -151,9 +157,11 @@ func (c *Cluster) Dial(process *sim.Process, address string) *client.Client {
 	return connected
 }
 
-// GetStatus returns what `stripeseal status` would print.
+// GetStatus returns what `stripeseal status --dir` would print.
 func (c *Cluster) GetStatus() *status.Status {
-	collect := func() *status.Status { return status.Collect(context.Background(), c.Main, c.Admin, c.GetAddresses()) }
+	collect := func() *status.Status {
+		return status.Collect(context.Background(), c.Main, c.Operator, c.GetAddresses())
+	}
 	if c.WrapStatus != nil {
 		return c.WrapStatus(collect)
 	}

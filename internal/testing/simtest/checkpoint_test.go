@@ -15,7 +15,6 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/cluster/recovery"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
 	"stripeseal/internal/storage/checkpoint"
@@ -46,17 +45,17 @@ func loseSSDs(machines []*simcluster.Machine) {
 // recoverAsNode runs the command with a node secret, and returns its output.
 func (s *recoveryScenario) recoverAsNode(isApproved bool, secret string) (string, error) {
 	var output strings.Builder
-	command := &recovery.Command{
-		Scheduler: s.Main, Transport: s.Network.Attach(s.Main, fmt.Sprint("operator-", s.World.Now().Nanoseconds(), ":1"), ""),
-		Addresses: s.GetAddresses(), Output: &output, NodeSecrets: []string{secret},
-	}
+	command := s.newNodeCommand(s.Main, &output)
+	command.NodeSecrets = []string{secret}
 	err := command.Recover(background, isApproved)
 	return output.String(), err
 }
 
 func (s *recoveryScenario) requireRecovery(isApproved bool, expectedTexts ...string) {
 	s.T.Helper()
-	output, err := s.recoverAsNode(isApproved, simcluster.NodeSecret)
+	var text strings.Builder
+	err := recoverAsPrinted(s.newNodeCommand(s.Main, &text), isApproved)
+	output := text.String()
 	if err != nil || slices.ContainsFunc(expectedTexts, func(text string) bool { return !strings.Contains(output, text) }) {
 		s.Fatalf("recover returned %v, expected no error and %q in its output:\n%s", err, expectedTexts, output)
 	}

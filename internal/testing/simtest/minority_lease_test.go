@@ -1,12 +1,14 @@
 package simtest
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/rpc"
 )
 
 // The gateway answers 503 unless one refresh yields a lease. After a restart, the control leader has no heartbeats yet.
@@ -65,5 +67,31 @@ func TestClusterServesWithoutADrainedMajority(t *testing.T) {
 		}
 		s.Sleep(control.LeaseExpiryTime + time.Second)
 		s.deleteTile("old-0/002")
+	})
+}
+
+// Five of eleven nodes, with a quorum of the control group, are cut off.
+func TestMinorityCannotRenewItsLeaseByDrainingOrRemovingNodes(t *testing.T) {
+	options := singleShardOptions
+	options.NodeCount = 11
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		minority := s.GetAddresses()[:5]
+		s.Network.Partition(minority, s.GetAddresses()[5:])
+		s.Sleep(control.LeaseExpiryTime)
+		changeNode := func(transport rpc.Transport, action control.AdminAction) error {
+			return getError(control.Administer(background, s.Main, transport, minority, control.AdminRequest{Action: action, Node: 11}))
+		}
+		for _, err := range []error{changeNode(s.Admin, control.DrainNode), changeNode(s.Admin, control.RemoveNode), changeNode(s.Operator, control.DrainNode)} {
+			if s.Sleep(2 * time.Second); s.Machines[0].Node.Agent.HasCurrentCredentials() {
+				s.Fatalf("the minority has renewed its lease")
+			}
+			if err == nil || !strings.Contains(err.Error(), "node remove --force") || strings.Contains(err.Error(), "unknown") {
+				s.Fatalf("a change returned %v, expected a refusal with the remedy", err)
+			}
+		}
+		s.Require(changeNode(s.Operator, control.RemoveNode))
+		if s.Sleep(2 * time.Second); !s.Machines[0].Node.Agent.HasCurrentCredentials() {
+			s.Fatalf("half of the remaining nodes have no lease after a forced removal")
+		}
 	})
 }

@@ -7,9 +7,6 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/storage/checkpoint"
-	"stripeseal/internal/storage/chunkstore"
-	"stripeseal/internal/storage/device"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -38,34 +35,6 @@ func TestRecoveryWaitsForStoppedNodesBesideBlankMachines(t *testing.T) {
 
 // Two of the machines with the chunks of the newest run are off. The others have formatted new capacity disks since.
 func TestRecoveryWaitsForStoppedNodesBesideReplacedDisks(t *testing.T) {
-	checkRecoveryBesideReplacedDisks(t, false)
-}
-
-// This release has written the checkpoints, but the machines with new disks still ran an earlier one.
-func TestKnownBugRecoveryIgnoresStoppedNodesBesideDisksThatAnEarlierReleaseHasReplaced(t *testing.T) {
-	knownbug.ExpectFailure(t, "a head of the deleted tile returned <nil>", func(t *testing.T) { checkRecoveryBesideReplacedDisks(t, true) })
-}
-
-// eraseFormatTime stops machine, and gives its capacity disks the label of an earlier release.
-func (s *recoveryScenario) eraseFormatTime(machine *simcluster.Machine) {
-	// Together with its own checksum, the field does not change that of the label.
-	const fieldOffset, fieldSize = 4016, 12
-	machine.Kill()
-	for _, disk := range machine.CapacityDisks {
-		file, err := disk.Attach(s.Main).Open(simcluster.CapacityFileName)
-		s.Require(err)
-		block := device.AllocateBuffer(device.BlockSize)
-		s.Require(file.ReadAt(block, 0, device.CauseMetadata))
-		clear(block[fieldOffset:][:fieldSize])
-		s.Require(errors.Join(file.WriteAt(block, 0, device.CauseMetadata), file.Sync()))
-		label, err := chunkstore.ReadLabel(file)
-		if s.Require(errors.Join(err, file.Close())); label.FormatTime != 0 {
-			s.Fatalf("the label has the FormatTime %d, expected 0", label.FormatTime)
-		}
-	}
-}
-
-func checkRecoveryBesideReplacedDisks(t *testing.T, erasesFormatTime bool) {
 	options := singleShardOptions
 	options.NodeCount = 14
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
@@ -78,11 +47,6 @@ func checkRecoveryBesideReplacedDisks(t *testing.T, erasesFormatTime bool) {
 		}
 		startIfStopped(holders[2:]...)
 		s.Sleep(failoverTime)
-		if erasesFormatTime {
-			for _, machine := range holders[2:] {
-				s.eraseFormatTime(machine)
-			}
-		}
 		loseSSDs(s.Machines)
 		for _, machine := range holders[:2] {
 			machine.Kill()

@@ -52,7 +52,7 @@ func TestRevokedMembersBehindAPartitionStopServing(t *testing.T) {
 	options := simcluster.Options{NodeCount: 9, ShardCount: 1, Settings: clustermap.Settings{RepairDelay: 30 * time.Second}}
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		isolatedClient, command := s.isolateThreeMembers()
-		s.Require(command.Recover(background, true))
+		s.Require(recoverAsPrinted(command, true))
 		s.Require(s.Dial(s.Main, "later-client:1").Delete(background, simcluster.Bucket, "old-5/098"))
 		requireRefusals := func(when string) {
 			if _, err := isolatedClient.Head(background, simcluster.Bucket, "old-5/098"); err == nil {
@@ -100,13 +100,13 @@ func TestRecoveryRefusesWhileUnresponsiveMembersRenewTheirLeases(t *testing.T) {
 		s.waitForCheckpoints()
 		command := s.newCommand(&strings.Builder{})
 		blocked, command.Addresses = s.GetAddresses()[:3], s.GetAddresses()[3:]
-		if err := command.Recover(background, true); err == nil || !strings.Contains(err.Error(), "repair that link") {
+		if err := recoverAsPrinted(command, true); err == nil || !strings.Contains(err.Error(), "repair that link") {
 			s.Fatalf("recover returned %v, expected a refusal", err)
 		}
 		for _, machine := range s.Machines[:3] {
 			machine.Kill()
 		}
-		s.Require(command.Recover(background, true))
+		s.Require(recoverAsPrinted(command, true))
 		blocked = nil
 	})
 }

@@ -8,7 +8,9 @@ import (
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -129,13 +131,28 @@ func (s *recoveryScenario) failUnderLoad(machines []*simcluster.Machine, damage 
 }
 
 func (s *recoveryScenario) newCommand(output *strings.Builder) *recovery.Command {
-	return &recovery.Command{Scheduler: s.Main, Transport: s.Admin, Addresses: s.GetAddresses(), Output: output}
+	return &recovery.Command{Scheduler: s.Main, Transport: s.Operator, Addresses: s.GetAddresses(), Output: output}
+}
+
+var abandonFlagPattern = regexp.MustCompile(` --abandon-node ([0-9]+)`)
+
+// recoverAsPrinted runs command. If that is refused for stopped nodes, it runs the command that the refusal prints.
+func recoverAsPrinted(command *recovery.Command, isApproved bool) error {
+	err := command.Recover(background, isApproved)
+	if err == nil || !strings.Contains(err.Error(), "with their capacity disks, or abandon") {
+		return err
+	}
+	for _, match := range abandonFlagPattern.FindAllStringSubmatch(err.Error(), -1) {
+		id, _ := strconv.Atoi(match[1]) // The pattern has matched only digits.
+		command.AbandonedNodes = append(command.AbandonedNodes, clustermap.NodeID(id))
+	}
+	return command.Recover(background, isApproved)
 }
 
 func (s *recoveryScenario) runRecovery(isApproved bool, expectedTexts ...string) {
 	s.T.Helper()
 	var output strings.Builder
-	err := s.newCommand(&output).Recover(background, isApproved)
+	err := recoverAsPrinted(s.newCommand(&output), isApproved)
 	if err != nil || slices.ContainsFunc(expectedTexts, func(text string) bool { return !strings.Contains(output.String(), text) }) {
 		s.Fatalf("recover returned %v, expected no error and %q in its output:\n%s", err, expectedTexts, &output)
 	}

@@ -75,7 +75,7 @@ func TestHealthIsNotUnavailableIfOnlyStatusMissesALeader(t *testing.T) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
 		r.putSlide("slide", 1)
-		r.Network.BlockLink("admin:1", r.findShard()[0].Address)
+		r.Network.BlockLink(simcluster.OperatorAddress, r.findShard()[0].Address)
 		health := r.GetStatus().Health
 		r.Require(getError(r.observer.client.Head(background, simcluster.Bucket, r.keys[0])))
 		if health == status.HealthUnavailable {

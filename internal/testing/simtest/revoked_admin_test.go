@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -12,7 +13,6 @@ import (
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/cluster/recovery"
 	"stripeseal/internal/monitoring/status"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
@@ -113,18 +113,23 @@ func TestCutOffNodeListsNoUnreadableKeys(t *testing.T) {
 	})
 }
 
-// A node without a lease cannot tell a revocation that it has missed from the disaster that status and recover are for.
-func TestKnownBugCutOffNodeAcceptsARevokedAdministrator(t *testing.T) {
-	knownbug.ExpectFailure(t, "a revoked administrator has read the status", func(t *testing.T) {
-		runRevocationCase(t, func(c revocationCase) {
-			c.dialWithVerbs("FORMER", clustermap.VerbAdmin)
-			c.Network.Partition(c.island, c.listOthers(c.island))
-			c.Require(getError(control.Administer(background, c.Main, c.Admin, c.members, control.AdminRequest{Action: control.RevokeCredential, AccessKey: "FORMER"})))
-			c.Sleep(20 * time.Second)
-			former := c.Network.Attach(c.Main, "former:2", "FORMER")
-			if _, err := rpc.CallJSON[status.NodeReport](background, former, c.island[0], rpc.MethodGetReport, time.Second, status.ReportRequest{}); err == nil {
-				c.Fatalf("a revoked administrator has read the status of a node that is cut off")
-			}
-		})
+func TestCutOffNodeGivesARevokedAdministratorOnlyTheHealth(t *testing.T) {
+	runRevocationCase(t, func(c revocationCase) {
+		c.dialWithVerbs("FORMER", clustermap.VerbAdmin)
+		c.Network.Partition(c.island, c.listOthers(c.island))
+		c.Require(getError(control.Administer(background, c.Main, c.Admin, c.members, control.AdminRequest{Action: control.RevokeCredential, AccessKey: "FORMER"})))
+		c.Sleep(20 * time.Second)
+		former := c.Network.Attach(c.Main, "former:2", "FORMER")
+		current := status.Collect(background, c.Main, former, c.island)
+		if len(current.Nodes) > 0 || current.Health != status.HealthUnavailable || !strings.Contains(fmt.Sprint(current.Problems), "needs the node secret") {
+			c.Fatalf("a revoked administrator got the health %s with %d nodes and the problems %q", current.Health, len(current.Nodes), current.Problems)
+		}
+		command := &recovery.Command{Scheduler: c.Main, Transport: former, Addresses: c.island, Output: io.Discard}
+		if err := command.Recover(background, false); err == nil || !strings.Contains(err.Error(), "needs the node secret") {
+			c.Fatalf("the plan of a recovery returned %v, expected a refusal that names the node secret", err)
+		}
+		if current = status.Collect(background, c.Main, c.Operator, c.island); len(current.Nodes) != len(c.Machines) {
+			c.Fatalf("with the node secret, the status has %d nodes, expected %d", len(current.Nodes), len(c.Machines))
+		}
 	})
 }

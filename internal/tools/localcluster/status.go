@@ -14,7 +14,7 @@ const lastStatusPath = "run/last-status.json"
 
 // GetStatus asks the nodes for their status. If none answers, the health is unavailable.
 func (c *Cluster) GetStatus(ctx context.Context) (*status.Status, error) {
-	endpoint, err := c.openEndpoint()
+	endpoint, err := c.OpenNodeEndpoint()
 	if err != nil {
 		return nil, err
 	}

@@ -3,9 +3,11 @@ package simtest
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
 	"stripeseal/internal/storage/checkpoint"
@@ -50,7 +52,7 @@ func TestHealthReturnsAfterARecoveryUndoesDeletes(t *testing.T) {
 func TestRecoveryFindsTheCheckpointThatACutOffSurvivorLacks(t *testing.T) {
 	options := singleShardOptions
 	options.NodeCount = 7
-	expectRecoveryFailure(t, "tile old-0/002 gave a wrong answer", options, func(s *recoveryScenario) {
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		s.waitForCheckpoints()
 		s.Network.Partition(s.GetAddresses()[:3], s.GetAddresses()[3:])
 		s.Sleep(2 * failoverTime)
@@ -74,7 +76,7 @@ func TestRecoveryFindsTheCheckpointThatACutOffSurvivorLacks(t *testing.T) {
 func TestRecoveryFindsTheNarrowCheckpointOfThreeCutOffNodes(t *testing.T) {
 	options := singleShardOptions
 	options.NodeCount = 9
-	expectRecoveryFailure(t, "the checkpointed delete is undone", options, func(s *recoveryScenario) {
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		s.replaceWithSmallBase()
 		isolatedClient, _ := s.isolateThreeMembers()
 		s.Sleep(4 * time.Second)
@@ -99,7 +101,7 @@ func TestRecoveryFindsTheNarrowCheckpointOfThreeCutOffNodes(t *testing.T) {
 func TestRecoveryWaitsForStoppedNodesBesideRemovedDisks(t *testing.T) {
 	options := singleShardOptions
 	options.NodeCount, options.CapacityDiskCount = 14, 2
-	expectRecoveryFailure(t, "the checkpointed delete is undone", options, func(s *recoveryScenario) {
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		s.waitForCheckpoints()
 		earlierBytes := map[*device.MemoryDisk]int64{}
 		for _, machine := range s.Machines {
@@ -132,7 +134,7 @@ func TestRecoveryWaitsForStoppedNodesBesideRemovedDisks(t *testing.T) {
 func TestRecoveryWaitsForStoppedNodesBesideReplacedDisksAndACutOffSurvivor(t *testing.T) {
 	options := singleShardOptions
 	options.NodeCount = 14
-	expectRecoveryFailure(t, "the checkpointed delete is undone", options, func(s *recoveryScenario) {
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		s.waitForCheckpoints()
 		s.Network.Partition(s.GetAddresses()[:1], s.GetAddresses()[1:])
 		s.Sleep(2 * failoverTime)
@@ -163,5 +165,29 @@ func TestRecoveryWaitsForStoppedNodesBesideReplacedDisksAndACutOffSurvivor(t *te
 		if _, err := s.client.Head(background, simcluster.Bucket, "old-0/002"); err == nil {
 			s.Fatalf("the checkpointed delete is undone")
 		}
+	})
+}
+
+func TestRefusalForOneStoppedNodePrintsTheCommandAndChangesNothing(t *testing.T) {
+	options := singleShardOptions
+	options.NodeCount = 7
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		loseSSDs(s.Machines[:3])
+		s.Machines[5].Kill()
+		s.Machines[6].Kill()
+		var output strings.Builder
+		command := s.newCommand(&output)
+		command.CommandLine, command.AbandonedNodes = "stripeseal recover --abandon-node 6", []clustermap.NodeID{6}
+		const expected = "\n  stripeseal recover --abandon-node 6 --abandon-node 7"
+		if s.Require(command.Recover(background, false)); !strings.HasSuffix(output.String(), expected+"\n") {
+			s.Fatalf("the plan does not end with %q:\n%s", expected, &output)
+		}
+		if err := command.Recover(background, true); err == nil || !strings.HasSuffix(err.Error(), expected) {
+			s.Fatalf("recover returned %v, expected a refusal that ends with %q", err, expected)
+		}
+		if generation := s.findNewestMap().Control.Recovery.Generation; generation != 0 {
+			s.Fatalf("the refused recovery has started generation %d of the control group", generation)
+		}
+		s.recoverWithoutNodes(6, 7)
 	})
 }
