@@ -150,7 +150,7 @@ func TestRecoverFromSetAsideState(t *testing.T) {
 func TestOldMembersReturnAfterARecovery(t *testing.T) {
 	c := startRecordedCluster(t, 8)
 	c.killNodes(3, func(string) {})
-	requireSubstring(t, requireSuccess(t, "recover", "--dir", c.directory, "--yes"), "fenced permanently")
+	requireSubstring(t, requireSuccess(t, "recover", "--dir", c.directory, "--yes", "--abandon-node", "1,2,3"), "fenced permanently")
 	for slide := range 12 {
 		key := fmt.Sprintf("slide-%d/1", slide)
 		requireNoError(t, c.client.Delete(t.Context(), "slides", key))

@@ -23,9 +23,10 @@ Only the last one was built, so the others have no measurements.
 - The first rule took the latest sample unless three were earlier. A round ends at three agreeing samples, so two fast monotonic clocks pulled a
   third along: 5.5 s in 2 minutes at 1.2x. Advancing now needs three samples, and staying needs only the absence of three against it.
 - Dating by the verified time is not enough. After a long power failure that also resets the hardware clocks, tiles get the time of the shutdown, and
-  the later confirmation would add the shutdown to their age. Hence the uncertain ranges.
-- Ranges for every confirmation would also cover clocks that resume at the time of the shutdown. But such tiles cannot be told from those written just before
-  an ordinary shutdown, which must expire.
+  the later confirmation would add the shutdown to their age.
+- The first answer (7b7721a9) protected only the tiles that were dated while the clocks were visibly behind, so that a shutdown could still count as age. A tester, a model, showed the
+  common case that it missed: systemd-timesyncd resumes at the time of the shutdown, and a right confirmation then deleted 5 of 5 tiles that were 20 s old. Such tiles cannot be told
+  from those written just before an ordinary shutdown. Now a confirmation ages nothing unless the operator adds `--count-as-age`. That is also less code.
 
 ## Costs and limits
 
@@ -33,4 +34,5 @@ Only the last one was built, so the others have no measurements.
 - An idle member of the control group writes 65 KiB to its SSD for each save (simulation), or 6 MiB a day. Capacity disks get nothing.
 - At level 2 nothing is stored, so a step during a shutdown of all nodes is trusted. Version 2.1 would ignore the JSON field, so storing it earlier
   is one condition in `planTimeSave`. It was left out to keep the rule that level 2 gets no new stored form.
-- For locked retention: an administrator cannot confirm a time that the nodes' clocks do not show. One who also controls the time server can.
+- For locked retention: without `--count-as-age`, not even an administrator who controls the time server can age a tile. A lock must refuse that flag.
+- A slew of three clocks changes `CLOCK_MONOTONIC` too. `CLOCK_MONOTONIC_RAW` was rejected on paper: 50 ppm of drift would date tiles up to 26 minutes ahead after a year.

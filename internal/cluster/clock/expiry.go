@@ -49,9 +49,9 @@ func (r Report) IsBehind() bool {
 // take its cutoff from here, and its dates from Reading.Timestamp. With the zero value nothing has expired.
 type ExpiryTime struct {
 	// Now is before the verified time and the cluster time, and so before every later Reading.Timestamp.
-	Now             time.Time
-	clusterTime     time.Time
-	uncertainRanges []clustermap.TimeRange
+	Now         time.Time
+	clusterTime time.Time
+	skips       []clustermap.TimeSkip
 }
 
 // ReadExpiryTime is ReadSince for an expiry. Its error is ErrNoAgreement or ErrExpiryPaused.
@@ -61,7 +61,7 @@ func (c *Clock) ReadExpiryTime(since, timeout time.Duration) (ExpiryTime, error)
 		return ExpiryTime{}, err
 	}
 	report, clusterMap := c.GetReport(), c.config.Maps.GetMap()
-	// The map of an earlier epoch may lack an uncertain range.
+	// The map of an earlier epoch may lack a skip.
 	if report.IsExpiryPaused() || clusterMap.HasLevel(clustermap.Level3) && clusterMap.VerifiedTime.Epoch != report.Epoch {
 		return ExpiryTime{}, ErrExpiryPaused
 	}
@@ -70,7 +70,7 @@ func (c *Clock) ReadExpiryTime(since, timeout time.Duration) (ExpiryTime, error)
 	if reading.Elapsed.Before(now) {
 		now = reading.Elapsed
 	}
-	return ExpiryTime{Now: now, clusterTime: reading.Elapsed, uncertainRanges: clusterMap.VerifiedTime.UncertainRanges}, nil
+	return ExpiryTime{Now: now, clusterTime: reading.Elapsed, skips: clusterMap.VerifiedTime.Skips}, nil
 }
 
 // GetCutoff returns the time before which a Reading.Timestamp is older than age.
@@ -86,9 +86,9 @@ func (e ExpiryTime) GetRuleCutoff(rule clustermap.LifecycleRule) (cutoff time.Ti
 }
 
 func (e ExpiryTime) limitCutoff(cutoff time.Time) time.Time {
-	for _, uncertain := range slices.Backward(e.uncertainRanges) {
-		if cutoff.After(uncertain.Start) && cutoff.Before(uncertain.End) {
-			cutoff = uncertain.Start
+	for _, skip := range slices.Backward(e.skips) {
+		if cutoff.Before(skip.End) {
+			cutoff = cutoff.Add(-skip.Length)
 		}
 	}
 	return cutoff

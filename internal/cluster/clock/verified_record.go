@@ -15,27 +15,21 @@ const (
 	// MaxConfirmationError is the largest difference between the time that an operator confirms and the cluster time.
 	MaxConfirmationError = 15 * time.Minute
 	confirmationTimeout  = 2 * time.Second
+	// Beyond maxSkipCount the two oldest skips are merged, which only delays expiry.
+	maxSkipCount = 16
 )
 
 // PlanSave returns the record that the control leader must commit in place of stored, if isDue.
 func (c *Clock) PlanSave(stored clustermap.VerifiedTime) (next clustermap.VerifiedTime, isDue bool) {
 	now := c.GetReport()
-	if now.VerifiedTime.IsZero() || now.Epoch < stored.Epoch {
-		return stored, false
-	}
-	if next = stored; now.Epoch > stored.Epoch {
-		return StartEpoch(stored, now.Epoch, now.VerifiedTime), true
-	}
 	switch {
-	case now.IsBehind() && stored.BehindSince.IsZero():
-		next.BehindSince = stored.Time
-	case !now.IsBehind() && !now.IsExpiryPaused():
-		next.BehindSince = time.Time{}
+	case now.VerifiedTime.IsZero() || now.Epoch < stored.Epoch:
+		return stored, false
+	case now.Epoch > stored.Epoch && !stored.Time.IsZero():
+		// A forced recovery has lost the record of a confirmation.
+		return buildRecord(stored, now.Epoch, now.VerifiedTime, now.VerifiedTime.Sub(stored.Time)), true
 	}
-	if now.VerifiedTime.After(stored.Time) {
-		next.Time = now.VerifiedTime
-	}
-	return next, next.Time.Sub(stored.Time) >= SaveInterval || !next.BehindSince.Equal(stored.BehindSince)
+	return buildRecord(stored, now.Epoch, now.VerifiedTime, 0), now.VerifiedTime.Sub(stored.Time) >= SaveInterval
 }
 
 // CheckConfirmation returns the cluster time, or an error unless it is close to the time that an operator has confirmed.
@@ -52,15 +46,29 @@ func (c *Clock) CheckConfirmation(confirmed time.Time) (time.Time, error) {
 	return earliest, nil
 }
 
-// StartEpoch returns stored after a confirmation that has set the verified time to now.
-func StartEpoch(stored clustermap.VerifiedTime, epoch uint64, now time.Time) clustermap.VerifiedTime {
-	next := clustermap.VerifiedTime{Epoch: epoch, Time: now, UncertainRanges: stored.UncertainRanges}
-	// Those tiles have the verified time, which lacked the shutdowns that are now confirmed.
-	if !stored.BehindSince.IsZero() && now.After(stored.BehindSince) {
-		uncertain := clustermap.TimeRange{Start: stored.BehindSince.Add(-Tolerance), End: now}
-		next.UncertainRanges = append(slices.Clip(next.UncertainRanges), uncertain)
+// PlanConfirmation returns stored after a confirmation has set the verified time to now. Unless isElapsed, the time
+// that this adds counts toward no age: the clocks may have been behind by that much when a tile was dated.
+func (c *Clock) PlanConfirmation(stored clustermap.VerifiedTime, epoch uint64, now time.Time, isElapsed bool) clustermap.VerifiedTime {
+	verifiedTime := c.GetReport().VerifiedTime
+	if isElapsed || verifiedTime.IsZero() {
+		return buildRecord(stored, epoch, now, 0)
 	}
-	return next
+	return buildRecord(stored, epoch, now, now.Sub(verifiedTime))
+}
+
+func buildRecord(stored clustermap.VerifiedTime, epoch uint64, now time.Time, skipped time.Duration) clustermap.VerifiedTime {
+	skips := stored.Skips
+	if skipped > 0 {
+		skips = slices.Concat(skips, []clustermap.TimeSkip{{End: now, Length: skipped}})
+	}
+	if len(skips) > maxSkipCount {
+		skips[1].Length += skips[0].Length
+		if skips[0].End.After(skips[1].End) {
+			skips[1].End = skips[0].End
+		}
+		skips = skips[1:]
+	}
+	return clustermap.VerifiedTime{Epoch: epoch, Time: now, Skips: skips}
 }
 
 // InstallEpoch takes a confirmation that the control group has committed. Peers get it in their next round.

@@ -8,14 +8,12 @@ type VerifiedTime struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Time is a verified time that the cluster has reached in Epoch.
 	Time time.Time `json:"time,omitzero"`
-	// BehindSince, unless zero, precedes the tiles that were dated while the cluster time was behind the verified time.
-	BehindSince time.Time `json:"behind_since,omitzero"`
-	// UncertainRanges has the ranges whose tiles may have been written as late as the range's end, the oldest first.
-	UncertainRanges []TimeRange `json:"uncertain_ranges,omitempty"`
+	// Skips has the time that confirmations have added, but that does not count toward any age, the oldest first.
+	Skips []TimeSkip `json:"skips,omitempty"`
 }
 
-// TimeRange is the times from Start to End.
-type TimeRange struct {
-	Start time.Time `json:"start"`
-	End   time.Time `json:"end"`
+// TimeSkip says that what was dated before End may have been written up to Length later than its date.
+type TimeSkip struct {
+	End    time.Time     `json:"end"`
+	Length time.Duration `json:"length"`
 }

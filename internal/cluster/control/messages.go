@@ -121,8 +121,9 @@ type AdminRequest struct {
 	// Goal and PlannedBytes are for StartRebalance.
 	Goal         clustermap.RebalanceGoal `json:"goal,omitzero"`
 	PlannedBytes int64                    `json:"planned_bytes,omitempty"`
-	// Time is the present time, for ConfirmTime.
-	Time time.Time `json:"time,omitzero"`
+	// Time is the present time, for ConfirmTime. With IsElapsed, the unverified time counts toward all ages.
+	IsElapsed bool      `json:"is_elapsed,omitempty"`
+	Time      time.Time `json:"time,omitzero"`
 }
 
 // AdminResponse has the credentials after the request, without their secret keys.

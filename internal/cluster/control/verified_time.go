@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
@@ -29,16 +31,20 @@ func (l *leader) confirmTime(request *AdminRequest) error {
 	}
 	var confirmed clustermap.VerifiedTime
 	checkedAt := l.config.Scheduler.Now()
+	getTime := func() time.Time { return now.Add(l.config.Scheduler.Now() - checkedAt) }
 	err = l.commitChange(request.ID, sched.Forever, func(current *state) (*delta, error) {
 		changes := current.newDelta()
-		confirmed, changes.changesSettings = clock.StartEpoch(current.VerifiedTime, changes.Version, now), true
+		changes.changesSettings = true
+		confirmed = clusterClock.PlanConfirmation(current.VerifiedTime, changes.Version, getTime(), request.IsElapsed)
 		if current.HasLevel(clustermap.Level3) {
 			changes.VerifiedTime = confirmed
+		} else if len(confirmed.Skips) > 0 {
+			return nil, newInvalidError("until `stripeseal upgrade finalize`, a later time can be confirmed only with --count-as-age")
 		}
 		return changes, nil
 	})
 	if err == nil && confirmed.Epoch != 0 {
-		confirmed.Time = now.Add(l.config.Scheduler.Now() - checkedAt)
+		confirmed.Time = getTime()
 		clusterClock.InstallEpoch(confirmed)
 	}
 	return err

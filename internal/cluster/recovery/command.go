@@ -75,7 +75,7 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 			}
 			request := approvePlan(options, plan)
 			request.Groups, request.WaitsForControl = request.Groups[1:], true
-			return c.executePlan(ctx, coordinator, plan, request)
+			return c.executePlan(ctx, coordinator, request)
 		}
 	}
 	plan, coordinator, err := c.fetchPlan(ctx, options)
@@ -89,7 +89,7 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 	if err := c.printPlan(plan, isApproved); err != nil || !isApproved {
 		return err
 	}
-	return c.executePlan(ctx, coordinator, plan, approvePlan(options, plan))
+	return c.executePlan(ctx, coordinator, approvePlan(options, plan))
 }
 
 // printPlan returns an error if plan is approved, but no part of it can be executed.
@@ -131,7 +131,7 @@ func (c *Command) fetchPlan(ctx context.Context, options planRequest) (plan *Pla
 	return plan, coordinator, err
 }
 
-func (c *Command) executePlan(ctx context.Context, coordinator string, plan *Plan, request executeRequest) error {
+func (c *Command) executePlan(ctx context.Context, coordinator string, request executeRequest) error {
 	done, err := rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, rpc.MethodExecuteRecovery, executionTimeout, request)
 	if err == nil {
 		err = c.reportLosses(ctx, coordinator, done)

@@ -120,7 +120,7 @@ func TestAuditLogSurvivesTwoMachinesAndExpires(t *testing.T) {
 			setClockOffsets(r.Machines, offset)
 			r.Sleep(20 * time.Second)
 			r.checkAuditedWrites("early", 5)
-			r.confirmPrintedTime()
+			r.confirmPrintedTime(true)
 			r.Sleep(20 * time.Second)
 		}
 		advanceClocks(3*day - time.Hour)

@@ -47,13 +47,14 @@ func setClockOffsets(machines []*simcluster.Machine, offset time.Duration) {
 	}
 }
 
+// confirmTime also adds the unverified time to all ages.
 func (r *trial) confirmTime(now time.Time) error {
-	_, err := r.Administer(control.AdminRequest{Action: control.ConfirmTime, Time: now})
+	_, err := r.Administer(control.AdminRequest{Action: control.ConfirmTime, Time: now, IsElapsed: true})
 	return err
 }
 
-// confirmPrintedTime runs the command of the warning.
-func (r *trial) confirmPrintedTime() {
+// confirmPrintedTime runs the command of the warning, with --count-as-age if isElapsed.
+func (r *trial) confirmPrintedTime(isElapsed bool) {
 	r.T.Helper()
 	current := r.GetStatus()
 	match := confirmCommandPattern.FindStringSubmatch(strings.Join(current.Warnings, "\n"))
@@ -62,7 +63,7 @@ func (r *trial) confirmPrintedTime() {
 	}
 	printed, err := time.Parse(time.RFC3339, match[1])
 	r.Require(err)
-	r.Require(r.confirmTime(printed))
+	r.Require(getError(r.Administer(control.AdminRequest{Action: control.ConfirmTime, Time: printed, IsElapsed: isElapsed})))
 	if current = r.GetStatus(); current.IsExpiryPaused || slices.ContainsFunc(current.Warnings, confirmCommandPattern.MatchString) {
 		r.Fatalf("after the confirmation, IsExpiryPaused is %v with the warnings %q", current.IsExpiryPaused, current.Warnings)
 	}
@@ -177,7 +178,7 @@ func TestExpiryResumesOnceALongShutdownIsConfirmed(t *testing.T) {
 		if err := r.confirmTime(r.Main.WallTime()); err == nil || !strings.Contains(err.Error(), "correct the clocks") {
 			r.Fatalf("the confirmation of a time that the clocks do not show returned %v", err)
 		}
-		r.confirmPrintedTime()
+		r.confirmPrintedTime(true)
 		r.Sleep(10 * time.Second)
 		r.requireTileCount(5)
 		if r.restartWithClockOffset(30 * day); r.GetStatus().IsExpiryPaused {
@@ -193,7 +194,7 @@ func TestTimeIsConfirmedAtLevel2(t *testing.T) {
 		for _, offset := range []time.Duration{-30 * day, 0} {
 			setClockOffsets(r.Machines, offset)
 			r.Sleep(10 * time.Second)
-			r.confirmPrintedTime()
+			r.confirmPrintedTime(true)
 			r.Sleep(20 * time.Second)
 			r.putSlide(fmt.Sprint("slide", offset), 3)
 			r.requireTileCount(3)
@@ -201,20 +202,42 @@ func TestTimeIsConfirmedAtLevel2(t *testing.T) {
 	})
 }
 
-// A power failure of 30 days has also reset the hardware clocks, so the first tiles get the time of the shutdown.
-func TestConfirmationDoesNotAgeTilesThatWereDatedByTheVerifiedTime(t *testing.T) {
+// After a shutdown of 30 days, the clocks start at bootOffset until a time server corrects them.
+func TestConfirmationAgesNoTile(t *testing.T) {
+	t.Parallel()
+	for _, bootOffset := range []time.Duration{30 * day, -4000 * day, 0, 2 * time.Hour} {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+			const age = 2 * time.Minute
+			r.setExpiryAge(age)
+			r.putSlide("before", 3)
+			r.restartWithClockOffset(bootOffset)
+			r.putSlide("after", 5)
+			writtenAt := r.World.Now()
+			setClockOffsets(r.Machines, 30*day)
+			r.Sleep(10 * time.Second)
+			r.confirmPrintedTime(false)
+			r.restartWithClockOffset(30 * day)
+			r.Sleep(writtenAt + age - 5*time.Second - r.World.Now())
+			r.requireTileCount(8)
+			r.Sleep(25 * time.Second)
+			r.requireTileCount(0)
+		})
+	}
+}
+
+// An administrator who also controls the time server confirms more steps than the map keeps apart.
+func TestRepeatedConfirmationsOfWrongClocksAgeNoTile(t *testing.T) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
-		r.setExpiryAge(7 * day)
-		r.restartWithClockOffset(-4000 * day)
-		r.putSlide("slide", 5)
-		for _, step := range []struct{ dayCount, tileCount int64 }{{30, 5}, {36, 5}, {39, 0}} {
-			setClockOffsets(r.Machines, time.Duration(step.dayCount)*day)
-			r.Sleep(10 * time.Second)
-			r.confirmPrintedTime()
-			r.Sleep(10 * time.Second)
-			r.requireTileCount(step.tileCount)
+		r.setExpiryAge(distantAge)
+		for index := range time.Duration(60) {
+			r.putSlide(fmt.Sprint("slide-", int(index)), 1)
+			setClockOffsets(r.Machines, (index+1)*day-index%3/2*400*day)
+			r.Sleep(6 * time.Second)
+			r.confirmPrintedTime(false)
 		}
+		r.Sleep(10 * time.Second)
+		r.requireTileCount(60)
 	})
 }
 

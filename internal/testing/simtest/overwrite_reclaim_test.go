@@ -61,9 +61,19 @@ func TestCheckpointOfOverwrittenTinyTilesStaysWithinTheAmplificationLimit(t *tes
 
 func TestRestartsDoNotProlongTheWaitOfOverwrittenSegments(t *testing.T) {
 	t.Parallel()
+	// With some seeds, the budget pays for the checkpoint before the lag can be checked.
+	for seed := range uint64(16) {
+		if checkWaitAcrossRestarts(t, seed) {
+			return
+		}
+	}
+	t.Error("no seed has left a checkpoint waiting across two restarts")
+}
+
+func checkWaitAcrossRestarts(t *testing.T, seed uint64) (isLagChecked bool) {
 	const reclaimTime, tileCount, tileSize = 60 * time.Second, 3000, 300
 	settings := clustermap.Settings{ReclaimTime: reclaimTime, ChunkSize: 64 << 10}
-	simcluster.Run(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: settings}, func(c *simcluster.Cluster) {
+	simcluster.Run(t, simcluster.Options{Seed: seed, NodeCount: 5, ShardCount: 1, Settings: settings}, func(c *simcluster.Cluster) {
 		store := c.Initialize()
 		putTilesNamed(c, store, 200, 6000, func(index int) string { return fmt.Sprint("checkpointed/", index) })
 		c.Sleep(checkpointTime)
@@ -79,6 +89,7 @@ func TestRestartsDoNotProlongTheWaitOfOverwrittenSegments(t *testing.T) {
 			c.Sleep(reclaimTime / 8)
 			current := c.GetStatus()
 			isWaiting := current.DeadBytes > tileCount*tileSize/2
+			isLagChecked = isLagChecked || round == 1 && isWaiting
 			if lag := current.CheckpointLagSeconds; round == 1 && isWaiting && lag < reclaimTime.Seconds()/3 {
 				c.Fatalf("the checkpoint lag is %v s, which omits the time before the restart", lag)
 			}
@@ -88,4 +99,5 @@ func TestRestartsDoNotProlongTheWaitOfOverwrittenSegments(t *testing.T) {
 			c.Fatalf("%d bytes are dead after the reclaim time, and the checkpoint lag is %v s", current.DeadBytes, current.CheckpointLagSeconds)
 		}
 	})
+	return isLagChecked
 }
