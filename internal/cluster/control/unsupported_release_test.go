@@ -1,6 +1,7 @@
 package control
 
 import (
+	"encoding/json"
 	"errors"
 	"testing"
 
@@ -36,5 +37,37 @@ func TestNodeOfVersion1LosesItsCredentials(t *testing.T) {
 		if _, err := cache.load(); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("loading the cache returned %v, expected ErrCorrupt", err)
 		}
+	}
+}
+
+func TestOnlyVersion21AtLevel2IsSupportedBesideThisRelease(t *testing.T) {
+	for probe, isSupported := range map[string]bool{
+		`{"format":1,"node_id":1}`:                                           false,
+		`{"format":2,"node_id":1,"max_level":2}`:                             false,
+		`{"format":1,"node_id":1,"max_level":2,"continues_stale_logs":true}`: false,
+		`{"format":1,"node_id":0,"max_level":2,"continues_stale_logs":true}`: true,
+		`{"format":2,"node_id":1,"max_level":2,"continues_stale_logs":true}`: true,
+		`{"format":1,"node_id":1,"max_level":3,"continues_stale_logs":true}`: true,
+	} {
+		var response membershipResponse
+		if err := json.Unmarshal([]byte(probe), &response); err != nil {
+			t.Fatal(err)
+		}
+		if err := response.checkRelease(); (err == nil) != isSupported {
+			t.Errorf("checkRelease of %s returned %v", probe, err)
+		}
+	}
+}
+
+func TestMapOfLevel1IsRaisedAtOnceAndCommittedByTheNextChange(t *testing.T) {
+	stored := newTestState(t, 5, 1, 1).getDelta(0)
+	stored.Format, stored.Settings.Level = clustermap.Level1, 0
+	loaded := mustApply(t, &state{})(stored, nil)
+	if loaded.Settings.Level != clustermap.Level2 || !loaded.isLevelUncommitted {
+		t.Errorf("the loaded level is %d, and isLevelUncommitted is %t", loaded.Settings.Level, loaded.isLevelUncommitted)
+	}
+	changes := loaded.newDelta()
+	if next := mustApply(t, loaded)(changes, nil); changes.Format != clustermap.Level2 || next.isLevelUncommitted {
+		t.Errorf("the next change has format %d, and isLevelUncommitted is %t", changes.Format, next.isLevelUncommitted)
 	}
 }

@@ -3,6 +3,7 @@ package simtest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -104,5 +105,53 @@ func TestRecoveryRepeatsALostFinalization(t *testing.T) {
 		}
 		s.verifyAfterUndo(stagedBytes)
 		s.requireLevel(clustermap.LatestLevel)
+	})
+}
+
+func TestNodeDoesNotStartBesideAnUnsupportedRelease(t *testing.T) {
+	var edit probeEdit
+	runRecoveryScenario(t, edit.buildOptions(), func(s *recoveryScenario) {
+		restarted := s.Machines[0]
+		restarted.Kill()
+		edit = probeEdit{s.Machines[4].Address, `"continues_stale_logs":`, `"unknown":`}
+		restarted.Start()
+		if s.Sleep(time.Second); !errors.Is(restarted.Failure, rpc.ErrUnsupportedRelease) {
+			s.Fatalf("the node's failure is %v, expected ErrUnsupportedRelease", restarted.Failure)
+		}
+		edit = probeEdit{}
+		startIfStopped(restarted)
+		s.WaitUntilHealthy()
+	})
+}
+
+// The refused node runs this release, as if it had been upgraded since the probe, so it must ignore the refusal.
+func TestUnsupportedReleaseThatStartsLaterIsSentTheLatestLevel(t *testing.T) {
+	var edit probeEdit
+	var interceptor callInterceptor
+	options := edit.buildOptions()
+	editProbes := options.Configure
+	options.Configure = func(config *node.Config) {
+		editProbes(config)
+		interceptor.configureNode(config)
+	}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		refused, isRefused := s.Machines[4], map[string]bool{}
+		interceptor.intercept = func(call interceptedCall) error {
+			latestFormat := fmt.Append(nil, `"format":`, clustermap.LatestLevel)
+			if call.method == rpc.MethodPushDelta && bytes.Contains(call.body[0], latestFormat) {
+				isRefused[call.target] = true
+			}
+			return nil
+		}
+		edit = probeEdit{refused.Address, `"continues_stale_logs":`, `"unknown":`}
+		if s.Sleep(time.Minute); len(isRefused) != 1 || !isRefused[refused.Address] {
+			s.Fatalf("the refused nodes are %v, expected only %s", isRefused, refused.Address)
+		}
+		edit = probeEdit{}
+		refused.Kill()
+		refused.Start()
+		if s.WaitUntilHealthy(); refused.Node.Identity.Format != clustermap.Level2 {
+			s.Fatalf("the refusal has pinned level %d", refused.Node.Identity.Format)
+		}
 	})
 }
