@@ -187,7 +187,7 @@ func (m *remoteMaps) fetchMap(ctx context.Context, request protocol.GetMapReques
 		return nil, err
 	}
 	if response.Map != nil && response.Map.Settings.Level < clustermap.MinLevel {
-		return nil, protocol.NewError(protocol.StatusInvalid, "the cluster is at feature level 1; run stripeseal upgrade finalize first")
+		return nil, protocol.NewError(protocol.StatusInvalid, "the cluster is at feature level 1, which this release does not support")
 	}
 	response.Map = response.GetMap(base)
 	m.expiresAt.Store(int64(m.control.scheduler.Now() + maxMapAge))

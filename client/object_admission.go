@@ -112,7 +112,7 @@ func (c *Client) writePiecesIfSpace(ctx context.Context, upload uploadRef, expec
 			return part, digest, err
 		}
 		if !c.hasSpace(clusterMap, expectedSize) {
-			return part, digest, newRefusal(ErrFull, fmt.Sprintf("the capacity disks have no room for %d bytes", expectedSize))
+			return part, digest, newRefusal(ErrFull, fmt.Sprintf("the capacity disks have no space for %d bytes", expectedSize))
 		}
 	}
 	part, digest, err = c.writePieces(ctx, upload, content, batch)

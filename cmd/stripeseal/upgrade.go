@@ -15,7 +15,7 @@ type upgradeCommand struct {
 
 type upgradeFinalizeCommand struct{ connectionFlags }
 
-// Run checks the status first, because a control leader of an earlier release cannot name the nodes.
+// Run checks the status first, because only that has the versions of the nodes.
 func (c *upgradeFinalizeCommand) Run(ctx context.Context) error {
 	current, err := c.getStatus(ctx)
 	if err != nil {

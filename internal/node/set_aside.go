@@ -122,7 +122,7 @@ func (c *setAsideCollector) checkErasable() error {
 	}
 }
 
-// checkBootstrapNode refuses to found a cluster, whose orphan sweep would free the chunks of the earlier one.
+// checkBootstrapNode refuses to bootstrap a cluster, whose orphan sweep would free the chunks of the earlier one.
 func checkBootstrapNode(states SetAsideStates) error {
 	names, err := states.List()
 	if err == nil && len(names) > 0 {

@@ -43,7 +43,7 @@ func (m *model) waitForDeadBytes(maxDeadBytes int64) {
 }
 
 func TestSharedSegmentsAreReclaimedIfOneHolderKeepsItsTiles(t *testing.T) {
-	for name, keptEighth := range map[string]int{"lender": 0, "middle borrower": 4, "last borrower": 7} {
+	for name, keptEighth := range map[string]int{"owner": 0, "middle child": 4, "last child": 7} {
 		t.Run(name, func(t *testing.T) {
 			runAfterSplits(t, func(m *model, _ *status.Status) {
 				keys := m.listKeys("")

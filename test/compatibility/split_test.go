@@ -65,8 +65,8 @@ func verifySplitSlide(t *testing.T, connected *client.Client, first, end int) {
 	}
 }
 
-// countBorrowedSegments counts the flushed segment records of a stopped node whose segment another shard has sealed.
-func countBorrowedSegments(t *testing.T, nodeDirectory string) (count int) {
+// countSharedSegments counts the flushed segment records of a stopped node whose segment another shard has sealed.
+func countSharedSegments(t *testing.T, nodeDirectory string) (count int) {
 	directory, err := device.OpenDirectory(node.GetStateDirectory(nodeDirectory), device.Options{})
 	require(t, err)
 	store, err := kv.OpenPebble(directory, "index", kv.PebbleOptions{})
@@ -84,13 +84,13 @@ func countBorrowedSegments(t *testing.T, nodeDirectory string) (count int) {
 	return count
 }
 
-// TestSharedSegmentsOfAReleaseAreFreed requires that the owner shard keeps a segment for its borrower, and frees it after both.
+// TestSharedSegmentsOfAReleaseAreFreed requires that the owner shard keeps a segment for its referencing shard, and frees it after both.
 func TestSharedSegmentsOfAReleaseAreFreed(t *testing.T) {
 	for _, archive := range listArchives(t, splitSuffix) {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			t.Parallel()
-			if countBorrowedSegments(t, filepath.Join(extractArchive(t, archive), "node-0")) == 0 {
-				t.Fatal("the archive has no borrowed segment")
+			if countSharedSegments(t, filepath.Join(extractArchive(t, archive), "node-0")) == 0 {
+				t.Fatal("the archive has no shared segment")
 			}
 			cluster := startArchive(t, archive)
 			connected := dial(t, cluster)

@@ -133,7 +133,7 @@ func TestSharedSegmentsAreReclaimed(t *testing.T) {
 	for name, isDeleted := range map[string]func(key string) bool{
 		"random": func(key string) bool { return key[len("flat/")+15] < 'c' },
 		// The shard that sealed the segments keeps no tile, and the others a half of theirs.
-		"lender": func(key string) bool { return key < "flat/8" || key[len("flat/")+15] < '8' },
+		"owner": func(key string) bool { return key < "flat/8" || key[len("flat/")+15] < '8' },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

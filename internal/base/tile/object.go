@@ -23,7 +23,7 @@ const (
 	// PiecesSuffix names the internal bucket that has the contents of uploads and large objects.
 	PiecesSuffix = "/::pieces"
 
-	// AuditBucket holds the audit log. It exists from feature level 2 on, and only nodes write to it.
+	// AuditBucket holds the audit log. Only nodes write to it.
 	AuditBucket = "/::audit"
 
 	// UploadIDLength is the length of an upload ID, in hexadecimal digits.

@@ -6,7 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// BucketPageCount is the number of pages into which feature level 2 divides the buckets. A change of
+// BucketPageCount is the number of pages into which the buckets are divided. A change of
 // a bucket is stored and sent as its page.
 const BucketPageCount = 1024
 

@@ -19,7 +19,7 @@ import (
 
 const (
 	addressExchangeInterval = 500 * time.Millisecond
-	// addressLifetime is how long an announcement is used after it was last heard.
+	// addressLifetime is how long an announcement is used after it was last received.
 	addressLifetime = 10 * time.Second
 	// maxExchangeSeedCount is the number of seeds that take part, counted in the order of their addresses.
 	maxExchangeSeedCount = 8
@@ -44,12 +44,12 @@ type receivedAnnouncement struct {
 	isDirect bool
 }
 
-// addressBook is the announcements that a node has heard, and the map that results from them.
+// addressBook is the announcements that a node has received, and the map that results from them.
 type addressBook struct {
 	isInUse atomic.Bool
 
-	mutex sync.Mutex
-	heard map[clustermap.NodeID]receivedAnnouncement
+	mutex         sync.Mutex
+	announcements map[clustermap.NodeID]receivedAnnouncement
 	// overridden is the result for source, or nil.
 	source, overridden *clustermap.Map
 }
@@ -63,9 +63,9 @@ func (b *addressBook) overrideAddresses(current *clustermap.Map) *clustermap.Map
 	if b.source != current {
 		b.source, b.overridden = current, new(*current)
 		b.overridden.Nodes = slices.Clone(current.Nodes)
-		for id, heard := range b.heard {
-			if heard.isNews(current) {
-				b.overridden.Nodes[id-1].Address = heard.Address
+		for id, received := range b.announcements {
+			if received.isNews(current) {
+				b.overridden.Nodes[id-1].Address = received.Address
 			}
 		}
 	}
@@ -77,29 +77,29 @@ func (b *addressBook) update(current *clustermap.Map, now time.Duration, isDirec
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, added := range announcements {
-		previous := b.heard[added.Node]
+		previous := b.announcements[added.Node]
 		if added.isNews(current) && (isDirect || !previous.isDirect) {
-			b.heard[added.Node] = receivedAnnouncement{announcement: added, lastReceivedAt: now, isDirect: isDirect}
+			b.announcements[added.Node] = receivedAnnouncement{announcement: added, lastReceivedAt: now, isDirect: isDirect}
 			if previous.announcement != added {
 				b.source = nil
 			}
 		}
 	}
-	for id, heard := range b.heard {
-		if !heard.isNews(current) || now-heard.lastReceivedAt > addressLifetime {
-			delete(b.heard, id)
+	for id, received := range b.announcements {
+		if !received.isNews(current) || now-received.lastReceivedAt > addressLifetime {
+			delete(b.announcements, id)
 			b.source = nil
 		}
 	}
-	b.isInUse.Store(len(b.heard) > 0)
+	b.isInUse.Store(len(b.announcements) > 0)
 }
 
 func (b *addressBook) listDirect() (announcements []announcement) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(b.heard)) {
-		if b.heard[id].isDirect {
-			announcements = append(announcements, b.heard[id].announcement)
+	for _, id := range slices.Sorted(maps.Keys(b.announcements)) {
+		if b.announcements[id].isDirect {
+			announcements = append(announcements, b.announcements[id].announcement)
 		}
 	}
 	return announcements
@@ -126,8 +126,8 @@ func (a *Agent) runAddressExchange() {
 		a.recordAnnouncements(true, own)
 		a.exchangeSignal.Wait(context.Background(), sched.Forever)
 		sched.RunParallel(a.config.Scheduler, len(seeds), func(index int) {
-			if heard, err := rpc.CallJSON[[]announcement](context.Background(), a.config.Transport, seeds[index], rpc.MethodAnnounce, refreshTimeout, own); err == nil {
-				a.recordAnnouncements(false, heard...)
+			if answered, err := rpc.CallJSON[[]announcement](context.Background(), a.config.Transport, seeds[index], rpc.MethodAnnounce, refreshTimeout, own); err == nil {
+				a.recordAnnouncements(false, answered...)
 			}
 		})
 		sched.Sleep(a.config.Scheduler, addressExchangeInterval)

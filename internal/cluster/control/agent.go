@@ -111,7 +111,7 @@ func NewAgent(config AgentConfig, membership *Membership) (*Agent, error) {
 		heartbeatSignal: config.Scheduler.NewSignal(),
 		saveSignal:      config.Scheduler.NewSignal(),
 		exchangeSignal:  config.Scheduler.NewSignal(),
-		addresses:       addressBook{heard: map[clustermap.NodeID]receivedAnnouncement{}},
+		addresses:       addressBook{announcements: map[clustermap.NodeID]receivedAnnouncement{}},
 		votedLeaseEnd:   map[clustermap.NodeID]time.Duration{},
 		installLock:     sched.NewSemaphore(config.Scheduler, 1),
 		cacheLock:       sched.NewSemaphore(config.Scheduler, 1),

@@ -25,7 +25,7 @@ var (
 )
 
 // getPublishTimeout returns how long a change of a bucket waits for a node that does not answer. A
-// node that lacks a bucket refreshes its map, and so does a shard's leader when it is revoked.
+// node that lacks a bucket refreshes its map, and so does a shard's leader when the bucket is fenced.
 func getPublishTimeout(action protocol.BucketAction) time.Duration {
 	if action == protocol.BucketClose {
 		return 50 * time.Millisecond

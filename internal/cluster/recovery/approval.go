@@ -50,7 +50,7 @@ func approvePlan(options planRequest, plan *Plan) executeRequest {
 	return request
 }
 
-// checkPlan returns an error if plan fences or loses more than was approved.
+// checkPlan returns an error if plan revokes or loses more than was approved.
 func (r *executeRequest) checkPlan(plan *Plan) error {
 	for _, node := range plan.Revoked {
 		if !slices.Contains(r.Revoked, node.ID) {

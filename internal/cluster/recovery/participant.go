@@ -30,7 +30,7 @@ type surveyRequest struct {
 	ProbedAddresses []string `json:"probed_addresses,omitempty"`
 }
 
-// forceRequest goes to the node with the best copy of Group, which has its Bootstrap nodes and its Recovery.
+// forceRequest goes to the node with the best copy of Group, which has its BootstrapNodes and its Recovery.
 type forceRequest struct {
 	Group      clustermap.Shard    `json:"group"`
 	SetAside   string              `json:"set_aside,omitempty"`

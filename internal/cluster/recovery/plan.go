@@ -2,7 +2,7 @@
 // their state that any node has. One node coordinates, for a command with an admin credential:
 //
 //  1. It surveys all nodes, and plans (plan.go). The command prints the plan.
-//  2. It records each group's new generation in the map, and fences the members that do not answer.
+//  2. It records each group's new generation in the map, and revokes the members that do not answer.
 //  3. The node with the longest log starts that generation, and sends snapshots to a quorum.
 //  4. The command prints what is lost, and only then lets the groups free unreferenced chunks.
 //

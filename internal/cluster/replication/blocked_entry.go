@@ -51,7 +51,7 @@ func (r *replica) pollBlockedEntry(tick int64) bool {
 	if tick-l.blockedTick < blockedEntryTicks {
 		return false
 	}
-	r.abstainFromLeading("the followers have no room for the payload of an uncommitted entry")
+	r.abstainFromLeading("the followers have no space for the payload of an uncommitted entry")
 	r.withdrawReports(r.commit)
 	return true
 }

@@ -109,7 +109,7 @@ func TestPayloadOverflowIsBounded(t *testing.T) {
 		{"blocked group", overflowTicks, 12, 18, 0, true},
 		{"before overflowTicks", overflowTicks - 1, 12, 18, 0, false},
 		{"advancing commit index", overflowTicks, 12, 18, 1, false},
-		{"file system without room for the log", overflowTicks, 12, 17, 0, false},
+		{"file system without space for the log", overflowTicks, 12, 17, 0, false},
 		{"journal above logLimit", overflowTicks, 16, 100, 0, false},
 	} {
 		var refusal payloadRefusal

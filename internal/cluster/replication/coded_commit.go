@@ -160,7 +160,7 @@ func (r *replica) copyLatePayloads() {
 		}
 		if !r.refusal.admitPayloads(r.host.refreshUsage(), sumPartSizes(r.offered)+entry.reference.Size, r.commit, r.host.tick.Load()) {
 			r.processOffered()
-			r.abstainFromLeading("the journal has no room for the whole payload of a coded entry")
+			r.abstainFromLeading("the journal has no space for the whole payload of a coded entry")
 			return
 		}
 		if r.node.Propose(encodeCopyEntry(entry.reference)) != nil {

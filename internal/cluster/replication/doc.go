@@ -10,7 +10,7 @@
 //
 // Invariant: a replica stores an entry without its payload only together with a commit index that
 // covers the entry. Every committed payload was therefore durable on three machines. The leader
-// redundancy checks the holders after every change that can have lost a copy, and restores fragments or copies.
+// checks the holders after every change that can have lost a copy, and restores fragments or copies.
 //
 // # Coded entries
 //

@@ -17,7 +17,7 @@ import (
 // generationSequenceShift leaves each generation space for 2^20 replica IDs.
 const generationSequenceShift = 20
 
-// GetBootstrapMap returns what Bootstrap and ForceGeneration take to create a group on its Bootstrap nodes.
+// GetBootstrapMap returns what Bootstrap and ForceGeneration take to create a group on its BootstrapNodes.
 func GetBootstrapMap(current *clustermap.Map, group clustermap.Shard) *clustermap.Map {
 	bootstrap := &clustermap.Map{Nodes: slices.Clone(current.Nodes)}
 	group.Nodes = nil
@@ -59,7 +59,7 @@ func (h *Host) forceGeneration(bootstrap *clustermap.Map, inspector StateInspect
 	group := &bootstrap.Shards[0]
 	forced, isMember := h.newBootstrapDescriptor(bootstrap, group)
 	if !isMember || bootstrap.GetNode(h.config.NodeID).Incarnation != h.config.Incarnation {
-		return fmt.Errorf("this incarnation of node %d is not a founder of shard %d", h.config.NodeID, group.ID)
+		return fmt.Errorf("this incarnation of node %d is not a bootstrap node of shard %d", h.config.NodeID, group.ID)
 	}
 	acquireLock(h.structureLock)
 	defer h.structureLock.Release(1)

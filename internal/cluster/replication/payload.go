@@ -175,7 +175,7 @@ func (h *Host) handleCorruptPayload(id journal.PayloadID) {
 	}
 }
 
-// runScrub also has the leaders redundancy check, which finds the lost copies that no replica has reported.
+// runScrub also has the leaders run a redundancy check, which finds the lost copies that no replica has reported.
 func (h *Host) runScrub() {
 	for {
 		sched.Sleep(h.scheduler, h.config.ScrubInterval)

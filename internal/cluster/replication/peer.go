@@ -164,10 +164,10 @@ func (p *peer) acceptBatch(received *batch) bool {
 	p.batchTick.Store(tick)
 	p.lastReceiveTick.Store(tick + received.skippedTickCount)
 	p.space.Store(uint64(received.space))
-	if heard := &received.heartbeat; received.hasHeartbeat {
-		p.isReceivingFromThisNode = heard.hearsRecipient && heard.recipientPosition.bootID == p.host.boots.getCurrent().bootID
+	if peerHeartbeat := &received.heartbeat; received.hasHeartbeat {
+		p.isReceivingFromThisNode = peerHeartbeat.hearsRecipient && peerHeartbeat.recipientPosition.bootID == p.host.boots.getCurrent().bootID
 		// A demoted peer may be unable to receive the map that says so.
-		declines := heard.declinesLeadership || p.host.config.Maps.GetMap().IsDemoted(p.node)
+		declines := peerHeartbeat.declinesLeadership || p.host.config.Maps.GetMap().IsDemoted(p.node)
 		p.declinesLeadership.Store(declines || received.space.isSSDNearlyFull() && !p.host.getSpace().isSSDNearlyFull())
 		p.updateLiveness()
 	}
@@ -175,12 +175,12 @@ func (p *peer) acceptBatch(received *batch) bool {
 }
 
 // checkOwnPosition takes the node out of service if the peer remembers a state that it does not have.
-func (p *peer) checkOwnPosition(heard *heartbeat, tick int64) bool {
-	p.offerAddress(heard.address)
-	if heard.isRequest {
+func (p *peer) checkOwnPosition(peerHeartbeat *heartbeat, tick int64) bool {
+	p.offerAddress(peerHeartbeat.address)
+	if peerHeartbeat.isRequest {
 		p.requestedTick = tick
 	}
-	own, recorded := p.host.getPosition(), heard.recipientPosition
+	own, recorded := p.host.getPosition(), peerHeartbeat.recipientPosition
 	if recorded.incarnation != own.incarnation {
 		return true
 	}

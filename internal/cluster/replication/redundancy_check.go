@@ -17,12 +17,12 @@ const (
 	redundancyCheckPageSize = 8192
 	// redundancyCheckRetryTicks separates redundancy checks while a payload has too few copies.
 	redundancyCheckRetryTicks = 10
-	// replacementTimeout is how long after Settings.RepairDelay an redundancy check waits for an unresponsive voter's
+	// replacementTimeout is how long after Settings.RepairDelay a redundancy check waits for an unresponsive voter's
 	// successor. That needs one fragment of each payload, where the survivors need three whole copies.
 	replacementTimeout = 30 * time.Second
 )
 
-// voterCondition is what an redundancy check's result depends on for one voter.
+// voterCondition is what a redundancy check's result depends on for one voter.
 type voterCondition struct {
 	id     replicaID
 	bootID uint64 // 0 unless the voter is live
@@ -35,7 +35,7 @@ type voterCondition struct {
 // redundancyCheckState tracks the leader's checks of who holds the retained payloads.
 type redundancyCheckState struct {
 	conditions [clustermap.VoterCount]voterCondition
-	// An redundancy check is needed while completedCount is below requestCount. It starts once index is applied.
+	// A redundancy check is needed while completedCount is below requestCount. It starts once index is applied.
 	requestCount, completedCount int
 	index                        uint64
 	// isForced makes the redundancy check restore copies without waiting for unresponsive voters.
@@ -103,7 +103,7 @@ func (t *memberTable) getVoterConditions(current *clustermap.Map, tick int64) (c
 	return conditions
 }
 
-// countDepartedVoters returns how many live voters of earlier have since been replaced, fallen unresponsive or restarted.
+// countDepartedVoters returns how many live voters of earlier have since been replaced, become unresponsive or restarted.
 func (t *memberTable) countDepartedVoters(earlier *[clustermap.VoterCount]voterCondition) (count int) {
 	for _, condition := range earlier {
 		index := t.findIndex(condition.id)
@@ -120,7 +120,7 @@ func (a *redundancyCheckState) getMinCopies(table *memberTable) int {
 	return max(a.minCopies-table.countDepartedVoters(&a.conditions), 0)
 }
 
-// hasReplacement reports whether a group can have all its voters without the node unresponsive.
+// hasReplacement reports whether a group can have all its voters without the unresponsive node.
 func hasReplacement(current *clustermap.Map, unresponsive clustermap.NodeID) bool {
 	count := 0
 	for index := range current.Nodes {
@@ -131,7 +131,7 @@ func hasReplacement(current *clustermap.Map, unresponsive clustermap.NodeID) boo
 	return count >= clustermap.VoterCount
 }
 
-// redundancy check is one run: it queries the live voters and copies the payloads that have too few holders.
+// redundancyCheck is one run: it queries the live voters and copies the payloads that have too few holders.
 type redundancyCheck struct {
 	replica     *replica
 	leader      *leaderState

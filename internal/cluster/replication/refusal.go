@@ -8,8 +8,8 @@ import (
 
 var (
 	errIndexStalled     = fmt.Errorf("%w: the leader's index takes no writes, because its SSD is full or too slow", ErrOverloaded)
-	errLeaderJournal    = fmt.Errorf("%w: the leader's journal has no room", ErrStagingFull)
-	errFollowerJournals = fmt.Errorf("%w: fewer than %d followers have room in their journals", ErrStagingFull, toleratedFailureCount)
+	errLeaderJournal    = fmt.Errorf("%w: the leader's journal has no space", ErrStagingFull)
+	errFollowerJournals = fmt.Errorf("%w: fewer than %d followers have space in their journals", ErrStagingFull, toleratedFailureCount)
 )
 
 // findRefusal returns the lasting reason for which admitProposal refuses even the smallest payload, or nil.

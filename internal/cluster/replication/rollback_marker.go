@@ -40,7 +40,7 @@ func (h *Host) needsRollbackMarker() bool {
 	return h.config.RollbackMarkerStore != nil && slices.ContainsFunc(h.replicas.list(), func(r *replica) bool { return r.table.Load().hasMinimalQuorum() })
 }
 
-// runRollbackMarker advances the position even while the node is idle, because a write does not wait for the rollback marker.
+// runRollbackMarker advances the position even while the node is idle, because a write does not wait for the RollbackMarkerStore.
 func (h *Host) runRollbackMarker() {
 	for {
 		h.rollbackMarkerSignal.Wait(context.Background(), sched.Forever)
@@ -70,7 +70,7 @@ func (h *Host) advancePosition() ([]byte, error) {
 	return h.getPosition().appendTo(nil), err
 }
 
-// SaveFinalPosition gives the rollback marker the journal position of a node that stops, unless each of its groups has a fourth
+// SaveFinalPosition gives the RollbackMarkerStore the journal position of a node that stops, unless each of its groups has a fourth
 // live voter. The node then acknowledges no further record.
 func (h *Host) SaveFinalPosition() error {
 	hasFewLiveVoters := func(r *replica) bool { return r.table.Load().countLiveVoters() <= clustermap.QuorumSize }
@@ -85,7 +85,7 @@ func (h *Host) SaveFinalPosition() error {
 	return h.config.RollbackMarkerStore.SaveFinalRollbackMarker(record)
 }
 
-// checkRollbackMarker returns ErrRolledBack if the rollback marker has a position that the SSD lacks.
+// checkRollbackMarker returns ErrRolledBack if the RollbackMarkerStore has a position that the SSD lacks.
 func (h *Host) checkRollbackMarker() error {
 	if h.config.RollbackMarkerStore == nil {
 		return nil

@@ -25,7 +25,7 @@ func TestSnapshotSlotsAreLimitedAndExpire(t *testing.T) {
 		t.Error("expected a released slot to go to one other shard")
 	}
 	if !slots.use(1, snapshotSlotTimeout) {
-		t.Error("the slots of silent senders have not expired")
+		t.Error("the slots of unresponsive senders have not expired")
 	}
 }
 

@@ -3,7 +3,7 @@ package replication
 import "stripeseal/internal/storage/journal"
 
 // The journal's usage limits, in sixteenths of its capacity. The space above the last one is for
-// log records, so that a full journal can still commit a seal and take a log truncation.
+// log records, so that a full journal can still commit a seal and truncate its log.
 const (
 	pressureLimit = 8  // live payloads above which shards seal early
 	clientLimit   = 12 // proposals

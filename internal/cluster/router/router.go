@@ -4,7 +4,7 @@
 // A node that fails a request is suspect, and gets no request until it answers a ping. A request
 // that meets a suspect node pings the shard's other nodes in parallel and continues only with
 // those that answer. Any number of unresponsive nodes therefore costs it one rpc.SilenceTimeout.
-// Machines often fail together, so for a moment after a node falls unresponsive, all requests do so.
+// Machines often fail together, so for a moment after a node becomes unresponsive, all requests do so.
 //
 // A request whose leader is unreachable goes to a follower, which relays it if it can.
 package router

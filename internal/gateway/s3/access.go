@@ -46,7 +46,7 @@ func (c *credentialSource) findCredential(accessKey string) (clustermap.Credenti
 		return clustermap.Credential{}, errStaleCredentials
 	}
 	if refreshed == nil {
-		// The witnesses may have renewed the lease during the refresh.
+		// The lease voters may have renewed the lease during the refresh.
 		if credential, isKnown := c.findCachedCredential(accessKey); isKnown {
 			return credential, nil
 		}

@@ -8,19 +8,19 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 )
 
-// witnessedSource has no control group. During a refresh, the witnesses supply next and renew the lease.
-type witnessedSource struct{ current, next *clustermap.Map }
+// leaseVoterSource has no control group. During a refresh, the lease voters supply next and renew the lease.
+type leaseVoterSource struct{ current, next *clustermap.Map }
 
-func (w *witnessedSource) GetMap() *clustermap.Map { return w.current }
+func (w *leaseVoterSource) GetMap() *clustermap.Map { return w.current }
 
-func (w *witnessedSource) RefreshMap(context.Context) (*clustermap.Map, error) {
+func (w *leaseVoterSource) RefreshMap(context.Context) (*clustermap.Map, error) {
 	w.current = w.next
 	return nil, errors.New("the control group is unavailable")
 }
 
 func TestLeaseRenewedDuringFailedRefreshAcceptsCachedCredential(t *testing.T) {
 	for accessKey, expected := range map[string]error{"valid": nil, "revoked": errCredentialsUnavailable} {
-		maps := &witnessedSource{
+		maps := &leaseVoterSource{
 			current: &clustermap.Map{Credentials: map[string]clustermap.Credential{"valid": {}, "revoked": {}}},
 			next:    &clustermap.Map{Credentials: map[string]clustermap.Credential{"valid": {}}},
 		}

@@ -18,7 +18,7 @@ import (
 const TokenParameter = "stripeseal-token"
 
 const (
-	// A token without a subject has version 1, which a gateway of feature level 1 accepts too.
+	// A token without a subject has version 1.
 	tokenVersion, subjectTokenVersion = 1, 2
 	// tokenKeyPrefix separates the token key from every other key derived from a secret key.
 	tokenKeyPrefix = "stripeseal token:"

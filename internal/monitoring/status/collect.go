@@ -51,15 +51,15 @@ type NodeReport struct {
 	Shards  []shard.Report       `json:"shards,omitempty"`
 	// PlannedVoterCount is control.Agent.CountPlannedVoters of the request's Stopped, if it has any and Control is set.
 	PlannedVoterCount *int `json:"planned_voter_count,omitempty"`
-	// PlannedRackVoterCount is control.Agent.CountPlannedRackVoters, if Control is set. An earlier release omits it.
+	// PlannedRackVoterCount is control.Agent.CountPlannedRackVoters, if Control is set.
 	PlannedRackVoterCount *int `json:"planned_rack_voter_count,omitempty"`
 	// Groups is the membership of every group that the node leads, the children of unfinished splits included.
 	Groups []control.GroupReport `json:"groups,omitempty"`
-	// FollowedLeaders is replication.Host.ListFollowedLeaders. An earlier release omits it.
+	// FollowedLeaders is replication.Host.ListFollowedLeaders.
 	FollowedLeaders map[clustermap.ShardID]clustermap.NodeID `json:"followed_leaders,omitempty"`
 	// IsStopping means that the node is about to exit.
 	IsStopping bool `json:"is_stopping,omitempty"`
-	// IsLeaseExpired is the inverse of control.Agent.HasCurrentCredentials. An earlier release omits it.
+	// IsLeaseExpired is the inverse of control.Agent.HasCurrentCredentials.
 	IsLeaseExpired bool `json:"is_lease_expired,omitempty"`
 	// Refusal is shard.Service.GetRefusal.
 	Refusal string `json:"refusal,omitempty"`

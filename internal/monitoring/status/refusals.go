@@ -7,7 +7,7 @@ func (s *Status) checkRefusals() {
 	// A node also refuses chunks with chunkstore.ErrFull if its SSD has no space for the slot tables.
 	isRefusing := s.FullShardCount > 0 || len(s.listNodeIDs(func(node *Node) bool { return node.Refusal != "" })) > 0
 	if ids := s.listNodeIDs((*Node).hasDataAndFullSSD); isRefusing && len(ids) > 0 {
-		s.lowerHealth(HealthDegraded, "the SSD is full on %s, so free space there first: it can make capacity disks with room count as full", formatNodeIDs(ids))
+		s.lowerHealth(HealthDegraded, "the SSD is full on %s, so free space there first: it can make capacity disks with space count as full", formatNodeIDs(ids))
 	}
 	if s.FullShardCount > 0 {
 		s.lowerHealth(HealthDegraded, "%d of %d shards refuse writes, because the capacity disks or their file systems are full; add capacity or delete tiles", s.FullShardCount, s.ShardCount)

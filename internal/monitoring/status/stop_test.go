@@ -57,7 +57,7 @@ func TestCheckStop(t *testing.T) {
 		"drained node":             {ids{1, 2, 7}, func(m *clustermap.Map, _ reports) { m.Nodes[6].IsDraining = true }, 0, ""},
 		"earlier release":          {rack, func(_ *clustermap.Map, r reports) { r[1].Shards[0].Placement = nil }, 0, "an earlier release"},
 		"earlier release, 2 nodes": {ids{1, 2}, func(_ *clustermap.Map, r reports) { r[1].Shards[0].Placement = nil }, 0, ""},
-		"silent node":              {ids{1}, func(_ *clustermap.Map, r reports) { r[20] = nil }, 0, "health is not ok, but degraded"},
+		"unresponsive node":        {ids{1}, func(_ *clustermap.Map, r reports) { r[20] = nil }, 0, "health is not ok, but degraded"},
 	} {
 		current, nodeReports := buildRackCluster()
 		if test.change != nil {
@@ -76,7 +76,7 @@ func TestRackLossIsSurvivedOnlyByAllData(t *testing.T) {
 		"none":              func(*clustermap.Map, []*NodeReport) {},
 		"segment":           func(_ *clustermap.Map, r []*NodeReport) { r[1].Shards[0].Placement.RackMargin = -1 },
 		"voters":            func(m *clustermap.Map, _ []*NodeReport) { m.Nodes[1].Rack, m.Nodes[2].Rack = "0", "0" },
-		"silent node":       func(_ *clustermap.Map, r []*NodeReport) { r[20] = nil },
+		"unresponsive node": func(_ *clustermap.Map, r []*NodeReport) { r[20] = nil },
 		"planned voters":    func(_ *clustermap.Map, r []*NodeReport) { r[0].PlannedRackVoterCount = new(3) },
 		"unreported plan":   func(_ *clustermap.Map, r []*NodeReport) { r[0].PlannedRackVoterCount = nil },
 		"open write":        func(_ *clustermap.Map, r []*NodeReport) { r[1].Shards[0].Placement.FutureRackMargin = new(-1) },

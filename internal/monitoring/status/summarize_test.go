@@ -63,7 +63,7 @@ func TestHealth(t *testing.T) {
 		expected Health
 	}{
 		"healthy":                {func(*clustermap.Map, reports) {}, HealthOK},
-		"silent node":            {func(_ *clustermap.Map, r reports) { r[5] = nil }, HealthDegraded},
+		"unresponsive node":      {func(_ *clustermap.Map, r reports) { r[5] = nil }, HealthDegraded},
 		"lost node replaced":     {func(m *clustermap.Map, r reports) { r[5], m.Nodes[5].State = nil, clustermap.NodeLost }, HealthOK},
 		"lost voter":             {func(m *clustermap.Map, r reports) { r[4], m.Nodes[4].State = nil, clustermap.NodeLost }, HealthDegraded},
 		"lost node returned":     {func(m *clustermap.Map, _ reports) { m.Nodes[5].State = clustermap.NodeLost }, HealthDegraded},
@@ -76,7 +76,7 @@ func TestHealth(t *testing.T) {
 		"no shard leader":        {func(_ *clustermap.Map, r reports) { r[1].Shards = nil }, HealthUnavailable},
 		"leader without quorum":  {func(_ *clustermap.Map, r reports) { r[2], r[3], r[4] = nil, nil, nil }, HealthUnavailable},
 		"unreadable segment":     {func(_ *clustermap.Map, r reports) { r[1].Shards[0].SurvivableFailures = -1 }, HealthUnavailable},
-		"refused writes":         {func(_ *clustermap.Map, r reports) { r[1].Refusal = "no room" }, HealthDegraded},
+		"refused writes":         {func(_ *clustermap.Map, r reports) { r[1].Refusal = "no space" }, HealthDegraded},
 		"node without a lease":   {func(_ *clustermap.Map, r reports) { r[5].IsLeaseExpired = true }, HealthDegraded},
 		"leader without a lease": {func(_ *clustermap.Map, r reports) { r[1].IsLeaseExpired = true }, HealthUnavailable},
 		"hung SSD":               {func(_ *clustermap.Map, r reports) { r[5].DeviceInfos[0].Failure = "hung" }, HealthDegraded},

@@ -14,17 +14,17 @@ func TestSurvivableFailuresCountOnlyVerifiedCopies(t *testing.T) {
 		change   func(*clustermap.Map, reports)
 		expected int
 	}{
-		"healthy":      {func(*clustermap.Map, reports) {}, 2},
-		"silent node":  {func(_ *clustermap.Map, r reports) { r[5] = nil }, 1},
-		"silent voter": {func(_ *clustermap.Map, r reports) { r[4] = nil }, 1},
+		"healthy":            {func(*clustermap.Map, reports) {}, 2},
+		"unresponsive node":  {func(_ *clustermap.Map, r reports) { r[5] = nil }, 1},
+		"unresponsive voter": {func(_ *clustermap.Map, r reports) { r[4] = nil }, 1},
 		"down voter": {func(m *clustermap.Map, r reports) {
 			r[4], m.Nodes[4].State, r[1].Shards[0].SurvivableFailures, r[1].Shards[0].HealthyVoterCount = nil, clustermap.NodeDown, 1, 4
 		}, 1},
-		"silent node beside a missing chunk": {func(_ *clustermap.Map, r reports) { r[5], r[1].Shards[0].SurvivableFailures = nil, 1 }, 0},
+		"unresponsive node beside a missing chunk": {func(_ *clustermap.Map, r reports) { r[5], r[1].Shards[0].SurvivableFailures = nil, 1 }, 0},
 		"down voter that its leader still counts": {func(m *clustermap.Map, r reports) {
 			r[4], m.Nodes[4].State, r[1].Shards[0].SurvivableFailures = nil, clustermap.NodeDown, 1
 		}, 0},
-		"silent voter beside one that is behind": {func(_ *clustermap.Map, r reports) {
+		"unresponsive voter beside one that is behind": {func(_ *clustermap.Map, r reports) {
 			r[4], r[1].Shards[0].SurvivableFailures, r[1].Shards[0].HealthyVoterCount, r[1].Shards[0].VerifiedChunkMargin = nil, 1, 4, new(2)
 		}, 0},
 		"unverified chunk":      {func(_ *clustermap.Map, r reports) { r[1].Shards[0].VerifiedChunkMargin = new(1) }, 1},

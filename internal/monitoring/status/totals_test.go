@@ -18,11 +18,11 @@ func TestPartialTotalsAreNotShown(t *testing.T) {
 		change   func(*clustermap.Map, reports)
 		expected KnownTotals
 	}{
-		"healthy":                    {func(*clustermap.Map, reports) {}, KnownTotals{true, true, true}},
-		"parent with given tiles":    {func(_ *clustermap.Map, r reports) { r[1].Shards[0].IsHandingOff = true }, KnownTotals{true, false, true}},
-		"map from before a split":    {func(_ *clustermap.Map, r reports) { r[1].Shards[0].Range = &tile.Range{End: "a"} }, KnownTotals{false, false, true}},
-		"shard without a leader":     {func(m *clustermap.Map, _ reports) { m.Shards = append(m.Shards, clustermap.Shard{ID: 2}) }, KnownTotals{false, false, true}},
-		"silent node and no records": {func(_ *clustermap.Map, r reports) { r[5] = nil }, KnownTotals{true, true, false}},
+		"healthy":                          {func(*clustermap.Map, reports) {}, KnownTotals{true, true, true}},
+		"parent with given tiles":          {func(_ *clustermap.Map, r reports) { r[1].Shards[0].IsHandingOff = true }, KnownTotals{true, false, true}},
+		"map from before a split":          {func(_ *clustermap.Map, r reports) { r[1].Shards[0].Range = &tile.Range{End: "a"} }, KnownTotals{false, false, true}},
+		"shard without a leader":           {func(m *clustermap.Map, _ reports) { m.Shards = append(m.Shards, clustermap.Shard{ID: 2}) }, KnownTotals{false, false, true}},
+		"unresponsive node and no records": {func(_ *clustermap.Map, r reports) { r[5] = nil }, KnownTotals{true, true, false}},
 	} {
 		current, nodeReports := buildHealthyCluster()
 		nodeReports[1].Shards[0].TileCount = 4321

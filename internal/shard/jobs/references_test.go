@@ -40,9 +40,9 @@ func TestLayoutRefreshContinuesAfterAFailedRewrite(t *testing.T) {
 	fake := &planningEnvironment{clusterMap: clustermap.Map{
 		Nodes: []clustermap.Node{{ID: 1, State: clustermap.NodeUp}}, Shards: []clustermap.Shard{{ID: 1, Nodes: []clustermap.NodeID{1}}},
 	}}
-	borrower := repairer{&environment{term: &leadership.Term{Node: &leadership.Node{Router: router.New(fake, transport, fake)}}}}
+	child := repairer{&environment{term: &leadership.Term{Node: &leadership.Node{Router: router.New(fake, transport, fake)}}}}
 	visitedCount := 0
-	err := borrower.refreshLayouts(records, func(state.SegmentRecord) error {
+	err := child.refreshLayouts(records, func(state.SegmentRecord) error {
 		visitedCount++
 		return chunkstore.ErrFull
 	})

@@ -13,7 +13,7 @@ import (
 // a piece of a large object, or has overwritten a sealed tile or a large object. Only whether the set is empty is stored:
 // if it was not, Load makes every staged tile urgent.
 
-// UrgentOffset is the Location.Offset of an urgent tile in an ImportOperation. Earlier releases ignore that offset.
+// UrgentOffset is the Location.Offset of an urgent tile in an ImportOperation.
 const UrgentOffset = math.MaxInt32
 
 // noteStagedPut precedes the put of a staged tile to target.

@@ -98,7 +98,7 @@ func TestProbeRewritesABadLabelSector(t *testing.T) {
 		n.restart()
 		n.requireMissingCount(makeIDs(0, 3), 0)
 		if records := n.store.ListRollbackMarkers(); len(records) != 1 || string(records[0]) != "record" {
-			t.Fatalf("the witness records are %q, expected the saved one", records)
+			t.Fatalf("the rollback markers are %q, expected the saved one", records)
 		}
 	})
 }

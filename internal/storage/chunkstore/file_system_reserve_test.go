@@ -18,7 +18,7 @@ func TestFullFileSystemKeepsFreeSpaceForCompactionAndTheJournal(t *testing.T) {
 				number++
 			}
 			if number == first {
-				t.Fatalf("the file system has no room for a chunk with the cause %v", cause)
+				t.Fatalf("the file system has no space for a chunk with the cause %v", cause)
 			}
 		}
 		if freeSize := fileSystemSize - n.capacityDisks[0].GetAllocatedSize(); freeSize < testChunkSize {
@@ -59,7 +59,7 @@ func TestCompactionReportsAFullFileSystemBeforeItUsesTheReserve(t *testing.T) {
 			t.Fatal("IsFileSystemFull is false after a refusal")
 		}
 		if err := n.write(number, fullLength, device.CausePressure); err != nil {
-			t.Fatalf("compaction has left no room for a shared compaction: %v", err)
+			t.Fatalf("compaction has left no space for a shared compaction: %v", err)
 		}
 		n.sleep(fileSystemReportDelay)
 		if err := n.write(number+1, fullLength, device.CauseCompaction); err != nil {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// The label, the chunk headers and the table's table snapshot have one of these versions. Slots of
+	// The label, the chunk headers and the table snapshot have one of these versions. Slots of
 	// unitVersion are whole units. Those of blockVersion, from feature level 2, are blocks and may be split.
 	unitVersion, blockVersion = 1, 2
 	// formatVersion is that of log frames and of the list of damaged chunks.

@@ -70,7 +70,7 @@ func (d *capacityDisk) updateLabel(change func(*storedLabel)) error {
 	})
 }
 
-// SaveRollbackMarker implements replication.Witness. It uses the first disk in service that has finished its previous record.
+// SaveRollbackMarker implements replication.RollbackMarkerStore. It uses the first disk in service that has finished its previous record.
 func (s *Store) SaveRollbackMarker(record []byte) {
 	for _, disk := range s.getDisks() {
 		if disk.getStatus().State == DiskOK && disk.isSavingRollbackMarker.CompareAndSwap(false, true) {
@@ -86,7 +86,7 @@ func (s *Store) SaveRollbackMarker(record []byte) {
 	}
 }
 
-// SaveFinalRollbackMarker implements replication.Witness. It uses every disk in service, since any may be offline at the next start.
+// SaveFinalRollbackMarker implements replication.RollbackMarkerStore. It uses every disk in service, since any may be offline at the next start.
 func (s *Store) SaveFinalRollbackMarker(record []byte) error {
 	disks := s.getDisks()
 	errs := make([]error, len(disks))
@@ -104,7 +104,7 @@ func (s *storedLabel) setRollbackMarker(record []byte) {
 	}
 }
 
-// ListRollbackMarkers implements replication.Witness.
+// ListRollbackMarkers implements replication.RollbackMarkerStore.
 func (s *Store) ListRollbackMarkers() (records [][]byte) {
 	for _, disk := range s.getDisks() {
 		if record := disk.initialTrailer.rollbackMarker; len(record) > 0 {

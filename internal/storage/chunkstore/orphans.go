@@ -76,7 +76,7 @@ func (s *Store) abandonChunks(ids []ChunkID) error {
 	return s.freeChunks(ids)
 }
 
-// revokeChunks frees chunks that a shard may count as present, as a borrower does until it learns
+// revokeChunks frees chunks that a shard may count as present, as a referencing shard does until it learns
 // that a repair has replaced them.
 func (s *Store) revokeChunks(ids []ChunkID) error {
 	isAnyHeld := len(s.findMissing(ids)) < len(ids)

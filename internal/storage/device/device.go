@@ -26,7 +26,7 @@ const (
 	CauseRead       // reads for clients
 	CauseDiscard    // zeroing of freed space on a raw block device
 	CauseCheckpoint // index checkpoints
-	CauseLeveling   // chunks that move to emptier nodes within the write budget; needs feature level 2
+	CauseLeveling   // chunks that move to emptier nodes within the write budget
 	CauseCount
 )
 

@@ -61,7 +61,7 @@ type Payload struct {
 	Parts [][]byte
 	// Checksum is the CRC32C of the payload, computed by the caller.
 	Checksum uint32
-	// Fragment is 0 for a whole payload. The caller defines the other values, which need feature level 2.
+	// Fragment is 0 for a whole payload. The caller defines the other values.
 	Fragment uint8
 }
 

@@ -206,7 +206,7 @@ func TestFullFileSystemLowersCapacity(t *testing.T) {
 		h.Append(makeRecord(17, 6000))
 		h.sleep(time.Second)
 		if usage := h.GetUsage(); usage.Capacity > usage.Used || usage.Queued == 0 {
-			t.Fatalf("usage is %+v, expected a waiting record and no room", usage)
+			t.Fatalf("usage is %+v, expected a waiting record and no space", usage)
 		}
 		h.ReleaseLog(9)
 		for index := range uint64(9) {

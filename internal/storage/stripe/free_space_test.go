@@ -65,7 +65,7 @@ func fillCluster(t *testing.T, seed uint64, capacities []int, rackCount int) (ch
 		}
 		availableCount := countDestinations(nodes, noRackLimit, func(node *clustermap.Node) bool { return node.FillPercent < chunkstore.FullPercent })
 		if !errors.Is(err, chunkstore.ErrFull) || availableCount >= 5 {
-			t.Errorf("capacities %v: error %v while %d nodes have room", capacities, err, availableCount)
+			t.Errorf("capacities %v: error %v while %d nodes have space", capacities, err, availableCount)
 		}
 	})
 	return chunkCount, dataChunkCount
@@ -151,7 +151,7 @@ func TestRefusingNodesDoNotMakeTheClusterFull(t *testing.T) {
 				cluster.writeSegment(t, tested, newTiles(1, 3, 100))
 			}
 			if geometry, _ := tested.ChooseGeometry(device.CauseSeal); geometry.GetWidth() != 19 {
-				t.Errorf("geometry is %v after the nodes have room again, expected 16+3", geometry)
+				t.Errorf("geometry is %v after the nodes have space again, expected 16+3", geometry)
 			}
 		})
 	}

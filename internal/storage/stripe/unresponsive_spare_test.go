@@ -36,6 +36,6 @@ func TestUnresponsiveSpareNodeIsFoundTogetherWithTheOverdueNode(t *testing.T) {
 		return longest
 	}
 	if withOne, withTwo := measureLongestWrite(1), measureLongestWrite(2); withTwo >= withOne+probeHedgeDelay {
-		t.Errorf("a write takes up to %v with two silent nodes, and %v with one", withTwo, withOne)
+		t.Errorf("a write takes up to %v with two unresponsive nodes, and %v with one", withTwo, withOne)
 	}
 }

@@ -51,7 +51,7 @@ func (r *trial) fillWithSlides(prefix string, tileCount int, rawBytes int64) (na
 	current := r.GetStatus()
 	percent := 100 * current.StoredBytes / rawBytes
 	if !errors.Is(err, client.ErrFull) || percent < 85 || availableCount >= 5 {
-		r.Fatalf("slides of %d tiles gave error %v at %d%% of the raw capacity, with %d nodes that have room", tileCount, err, percent, availableCount)
+		r.Fatalf("slides of %d tiles gave error %v at %d%% of the raw capacity, with %d nodes that have space", tileCount, err, percent, availableCount)
 	}
 	return names
 }

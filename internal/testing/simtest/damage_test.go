@@ -336,8 +336,8 @@ func TestRevokedCredentialStaysRevokedWithoutTheControlGroup(t *testing.T) {
 	t.Parallel()
 	const accessKey = "REVOKEDKEY"
 	cases := map[string]func(s *damageScenario, target *simcluster.Machine){
-		"crash":   func(*damageScenario, *simcluster.Machine) {},
-		"no room": func(*damageScenario, *simcluster.Machine) {},
+		"crash":    func(*damageScenario, *simcluster.Machine) {},
+		"no space": func(*damageScenario, *simcluster.Machine) {},
 	}
 	for _, damage := range fileDamages {
 		for _, name := range []string{"map-base", "map-changes"} {
@@ -359,7 +359,7 @@ func TestRevokedCredentialStaysRevokedWithoutTheControlGroup(t *testing.T) {
 				for _, target := range targets {
 					target.Process.Go(func() { s.Require(target.Node.Host.TruncateLog()) })
 					s.Sleep(time.Second)
-					if name == "no room" {
+					if name == "no space" {
 						target.SSD.SetCapacity(1)
 					}
 				}

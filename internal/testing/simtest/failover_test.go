@@ -140,7 +140,7 @@ func (r *trial) requireInvisible(gateways []*simcluster.Machine, inject func()) 
 func TestTwoUnreachableNodesAreInvisible(t *testing.T) {
 	t.Parallel()
 	for name, cut := range map[string]func(r *trial, victim *simcluster.Machine){
-		"silent":       func(r *trial, victim *simcluster.Machine) { r.Network.Isolate(victim.Address) },
+		"unresponsive": func(r *trial, victim *simcluster.Machine) { r.Network.Isolate(victim.Address) },
 		"clients_only": func(r *trial, victim *simcluster.Machine) { r.isolateMachines(victim) },
 		"one_way": func(r *trial, victim *simcluster.Machine) {
 			for _, address := range r.GetAddresses() {
@@ -250,14 +250,14 @@ func TestRelayKeepsTheSendersPermissions(t *testing.T) {
 	runScenario(t, simcluster.Options{}, func(r *trial) {
 		const nodeOnlyMethod, unknownMethod = 128, 13 | rpc.Public
 		read := protocol.ReadRequest{Bucket: simcluster.Bucket, Keys: []string{"key"}}
-		stranger := r.Network.Attach(r.Main, "stranger:1", "UNKNOWNKEY")
+		unknownCaller := r.Network.Attach(r.Main, "unknown:1", "UNKNOWNKEY")
 		for _, test := range []struct {
 			sender   rpc.Transport
 			method   rpc.Method
 			expected protocol.Status
 		}{
 			{r.Admin, rpc.MethodRead, protocol.StatusOK},
-			{stranger, rpc.MethodRead, protocol.StatusDenied},
+			{unknownCaller, rpc.MethodRead, protocol.StatusDenied},
 			{r.Admin, nodeOnlyMethod, protocol.StatusDenied},
 			{r.Admin, unknownMethod, protocol.StatusInvalid},
 		} {

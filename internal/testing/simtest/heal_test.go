@@ -42,7 +42,7 @@ func (n *round) healAll() {
 		lacksOnlyJournalSpace := n.mayLackJournalSpace && n.World.Now() > healedAt+time.Minute && current.DegradedSegmentCount == 0 &&
 			slices.ContainsFunc(current.Nodes, func(member status.Node) bool { return 3*member.JournalUsedBytes > 2*member.JournalCapacityBytes })
 		if n.World.Now() > healedAt+30*time.Second {
-			n.eraseDisplacedMachines(current)
+			n.eraseMachinesWithReassignedIDs(current)
 		}
 		return !n.reopenFailedDisks() && (current.Health == status.HealthOK || n.isFull && current.IsFullyRedundant || lacksOnlyJournalSpace)
 	}
@@ -77,8 +77,8 @@ func (n *round) destroyDrainedMachines() {
 	}
 }
 
-// eraseDisplacedMachines does what an operator must do for a machine that cannot join, because another has the ID of its disks.
-func (n *round) eraseDisplacedMachines(current *status.Status) {
+// eraseMachinesWithReassignedIDs does what an operator must do for a machine that cannot join, because another has the ID of its disks.
+func (n *round) eraseMachinesWithReassignedIDs(current *status.Status) {
 	for _, machine := range n.Machines {
 		if !machine.IsRunning() || machine.Node != nil || !n.getState(machine).hasNewAddress {
 			continue

@@ -26,11 +26,11 @@ func (c revocationCase) loseThreeNodes(fail func(*simcluster.Machine)) {
 func (c revocationCase) requireUnconfirmedRevocation() {
 	c.T.Helper()
 	if err := c.revokeReader(); err == nil || !strings.Contains(err.Error(), "is revoked, but only 5 of 10") || !strings.Contains(err.Error(), "node remove") {
-		c.Fatalf("the revocation returned %v, expected an error with the count of witnesses and the remedy", err)
+		c.Fatalf("the revocation returned %v, expected an error with the count of lease voters and the remedy", err)
 	}
 }
 
-func TestKnownBugLostNodesCountAsWitnesses(t *testing.T) {
+func TestKnownBugLostNodesCountAsLeaseVoters(t *testing.T) {
 	knownbug.ExpectFailure(t, "only 5 of 10 sampled nodes confirm it", func(t *testing.T) {
 		runRevocationCase(t, func(c revocationCase) {
 			c.loseThreeNodes((*simcluster.Machine).Kill)
@@ -52,7 +52,7 @@ func TestRevocationIsConfirmedOnceLostNodesAreRemoved(t *testing.T) {
 	})
 }
 
-func TestLostNodesCountAsWitnesses(t *testing.T) {
+func TestLostNodesCountAsLeaseVoters(t *testing.T) {
 	runRevocationCase(t, func(c revocationCase) {
 		c.loseThreeNodes(func(machine *simcluster.Machine) { c.Network.Isolate(machine.Address) })
 		c.Network.Heal()

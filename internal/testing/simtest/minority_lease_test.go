@@ -12,7 +12,7 @@ import (
 )
 
 // The gateway answers 503 unless one refresh yields a lease. After a restart, the control leader has no heartbeats yet.
-// With six lost nodes, the witnesses give no lease either.
+// With six lost nodes, the lease voters give no lease either.
 func TestRefreshUnderANewControlLeaderYieldsALease(t *testing.T) {
 	t.Parallel()
 	for seed, lostCount := range []int{0, 0, 6, 6} {

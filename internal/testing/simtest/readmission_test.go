@@ -62,7 +62,7 @@ func TestReadmittedNodeTakesBackADiskThatIsNewerThanItsSSD(t *testing.T) {
 	})
 }
 
-// The configuration of the displaced node also lists a disk that its successor has in service.
+// The configuration of the former owner of the ID also lists a disk that its successor has in service.
 func TestReadmittedNodeRefusesADiskOfItsSuccessor(t *testing.T) {
 	t.Parallel()
 	simcluster.Run(t, simcluster.Options{Seed: 1, NodeCount: 6}, func(c *simcluster.Cluster) {
@@ -76,7 +76,7 @@ func TestReadmittedNodeRefusesADiskOfItsSuccessor(t *testing.T) {
 		moved.Start()
 		c.Sleep(time.Minute)
 		if !errors.Is(moved.Failure, chunkstore.ErrIncompatible) {
-			c.Fatalf("the failure of the displaced node is %v, expected ErrIncompatible", moved.Failure)
+			c.Fatalf("the failure of the former owner of the ID is %v, expected ErrIncompatible", moved.Failure)
 		}
 	})
 }

@@ -8,29 +8,29 @@ import (
 	"stripeseal/internal/testing/simcluster"
 )
 
-// Four nodes cannot have full redundancy. Three have no spare chunk, so the displaced node must wait then.
-func TestDisplacedNodeRejoinsAsTheFifth(t *testing.T) {
+// Four nodes cannot have full redundancy. Three have no spare chunk, so the former owner of the ID must wait then.
+func TestNodeWithAReassignedIDRejoinsAsTheFifth(t *testing.T) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
 		r.uploadSlides(3)
 		r.Sleep(5 * time.Second)
-		displaced, stopped, replaced := r.Machines[0], r.Machines[1], r.Machines[4]
-		displaced.Kill()
+		formerOwner, stopped, replaced := r.Machines[0], r.Machines[1], r.Machines[4]
+		formerOwner.Kill()
 		replaced.Destroy()
-		displaced.Address, replaced.Address = replaced.Address, displaced.Address
-		r.getState(displaced).mayWipeSSD = true // Its replicas belong to the ID that it has lost.
+		formerOwner.Address, replaced.Address = replaced.Address, formerOwner.Address
+		r.getState(formerOwner).mayWipeSSD = true // Its replicas belong to the ID that it has lost.
 		replaced.Start()
 		r.WaitForStatus("the repair of the empty machine", time.Minute, func(current *status.Status) bool {
 			return replaced.Node != nil && current.SurvivableFailures == 1
 		})
 		stopped.Kill()
-		displaced.Start()
+		formerOwner.Start()
 		r.Sleep(15 * time.Second)
 		if count := len(r.GetStatus().Nodes); count != 5 {
 			r.Fatalf("the cluster has %d nodes, expected no join without a spare chunk", count)
 		}
 		stopped.Start()
-		r.WaitForStatus("health ok with the displaced node", time.Minute, func(current *status.Status) bool { return current.Health == status.HealthOK })
+		r.WaitForStatus("health ok with the former owner of the ID", time.Minute, func(current *status.Status) bool { return current.Health == status.HealthOK })
 		stopped.Kill()
 		r.Machines[2].Kill()
 		r.readAll()

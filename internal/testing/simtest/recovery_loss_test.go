@@ -106,7 +106,7 @@ func TestRevokedNodeFreesNoChunk(t *testing.T) {
 		s.runRecovery(true, "fenced permanently")
 		ids := s.listChunkIDs(holder)
 		if err := chunks.Free(holder.Address, ids); err == nil || len(s.listChunkIDs(holder)) != len(ids) {
-			s.Fatalf("a free by a fenced node returned %v, and left %d of %d chunks", err, len(s.listChunkIDs(holder)), len(ids))
+			s.Fatalf("a free by a revoked node returned %v, and left %d of %d chunks", err, len(s.listChunkIDs(holder)), len(ids))
 		}
 	})
 }

@@ -56,10 +56,10 @@ func TestRevokedMembersBehindAPartitionStopServing(t *testing.T) {
 		s.Require(s.Dial(s.Main, "later-client:1").Delete(background, simcluster.Bucket, "old-5/098"))
 		requireRefusals := func(when string) {
 			if _, err := isolatedClient.Head(background, simcluster.Bucket, "old-5/098"); err == nil {
-				s.Fatalf("the fenced members have served a deleted tile %s", when)
+				s.Fatalf("the revoked members have served a deleted tile %s", when)
 			}
 			if _, err := isolatedClient.Put(background, simcluster.Bucket, client.Tile{Key: "old-5/new"}); err == nil {
-				s.Fatalf("the fenced members have acknowledged a put %s", when)
+				s.Fatalf("the revoked members have acknowledged a put %s", when)
 			}
 		}
 		requireRefusals("just after the recovery")
@@ -86,7 +86,7 @@ func (t firewalledTransport) Call(ctx context.Context, address string, method rp
 	return t.Transport.Call(ctx, address, method, timeout, body...)
 }
 
-// The nodes 1 to 3 accept no connection from the others, but reach them as witnesses.
+// The nodes 1 to 3 accept no connection from the others, but reach them as lease voters.
 func TestRecoveryRefusesWhileUnresponsiveMembersRenewTheirLeases(t *testing.T) {
 	var blocked []string
 	options := singleShardOptions

@@ -120,7 +120,7 @@ func TestPutsSucceedWithFullJournalsWhileOneOfFiveNodesIsStopped(t *testing.T) {
 	})
 }
 
-func TestDisplacedNodeReturnsUnderANewID(t *testing.T) {
+func TestNodeWithAReassignedIDReturnsUnderANewID(t *testing.T) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{NodeCount: 6}, func(r *trial) {
 		r.uploadSlides(3)

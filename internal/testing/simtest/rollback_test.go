@@ -148,7 +148,7 @@ func TestRecentCopyOfAnSSDIsDetectedUnlessItsNodeCrashesAtOnce(t *testing.T) {
 		"later crash": func(s *damageScenario, _ *simcluster.Machine) { s.Sleep(3 * time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			// The delays cover the interval of the witness records.
+			// The delays cover the interval of the rollback markers.
 			for delay := time.Duration(0); delay < time.Second; delay += 250 * time.Millisecond {
 				runDamageScenario(t, 5, func(s *damageScenario) {
 					s.stopLastTwoMachines()

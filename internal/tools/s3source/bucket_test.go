@@ -43,7 +43,7 @@ func TestUnresponsiveEndpointIsAvoidedWhileAnotherAnswers(t *testing.T) {
 		}
 		// net/http repeats a request that has failed on a reused connection.
 		if count := requestCounts[unresponsiveIndex].Load(); count < 1 || count > 2 {
-			t.Errorf("the silent endpoint %d got %d requests, expected 1 or 2", unresponsiveIndex, count)
+			t.Errorf("the unresponsive endpoint %d got %d requests, expected 1 or 2", unresponsiveIndex, count)
 		}
 	}
 }

@@ -52,7 +52,7 @@ type BucketRequest struct {
 	KnownVersion uint64                 `json:"known_version,omitempty"`
 	// Fence, unless it is 0, is the map version after which what the request changes must be unchanged.
 	Fence uint64 `json:"fence,omitempty"`
-	// SignatureHash, unless it is 0, is equal for the copies of one S3 request. Version 2 ignores it.
+	// SignatureHash, unless it is 0, is equal for the copies of one S3 request.
 	SignatureHash uint32 `json:"signature_hash,omitempty"`
 	// OmitsOtherBuckets allows a response whose map has no bucket but this one.
 	OmitsOtherBuckets bool `json:"omits_other_buckets,omitempty"`

@@ -14,7 +14,7 @@ const (
 )
 
 // ReadOrigin says for whom a read is, so that the leader can queue it fairly. It follows the keys of
-// a ReadRequest, and a leader of feature level 1 ignores it.
+// a ReadRequest.
 type ReadOrigin struct {
 	// AccessKey is the credential of a gateway's caller. The leader accepts it only from a node.
 	AccessKey string

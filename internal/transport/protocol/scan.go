@@ -40,8 +40,7 @@ type ScanRequest struct {
 	// Limit is the most items for each selection.
 	Limit      int
 	Selections []Selection
-	// HasLocations requests the Segment and Offset of each item. It is a trailing byte, which a leader
-	// of feature level 1 ignores.
+	// HasLocations requests the Segment and Offset of each item. It is a trailing byte.
 	HasLocations bool
 	// Upload needs HasLocations.
 	Upload UploadQuery

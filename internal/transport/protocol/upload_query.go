@@ -20,8 +20,7 @@ const (
 	QueryPiecesAndCheckpoint
 )
 
-// UploadQuery asks about an upload to Key, and needs the verb write. It travels in a ScanRequest without selections,
-// which an earlier release answers at once. A method that it lacks would count as an unreachable node.
+// UploadQuery asks about an upload to Key, and needs the verb write. It travels in a ScanRequest without selections.
 type UploadQuery struct {
 	Kind          UploadQueryKind
 	Key, UploadID string
@@ -55,7 +54,7 @@ func readUploadQuery(reader *wire.Reader) UploadQuery {
 
 // UploadState is the answer to an UploadQuery.
 type UploadState struct {
-	// IsAnswered is false for a leader of an earlier release.
+	// IsAnswered is false in the response to a scan without a query.
 	IsAnswered bool
 	KeyExists  bool
 	// IsCommitted reports that the upload has written its key, which may have been replaced or deleted since.

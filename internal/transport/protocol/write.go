@@ -204,7 +204,7 @@ func (r *WriteResponse) Decode(reader *wire.Reader) {
 	}
 }
 
-// NoTermResponse follows StatusNotLeader if the node serves no term of the shard. An earlier release omits it.
+// NoTermResponse follows StatusNotLeader if the node serves no term of the shard.
 type NoTermResponse struct{}
 
 // Encode returns the response's body.

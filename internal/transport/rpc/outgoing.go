@@ -24,7 +24,7 @@ var (
 	// errConnectionClosed means that a call was not queued, and needs a new connection.
 	errConnectionClosed = errors.New("connection is closed")
 	errSecretReplaced   = errors.New("node secret was replaced")
-	errPeerUnresponsive = errors.New("peer is silent")
+	errPeerUnresponsive = errors.New("peer is unresponsive")
 	errConnectionIdle   = errors.New("connection is idle")
 )
 

@@ -41,15 +41,15 @@ func sweepWithoutTasks(t *testing.T, prepare func(c *outgoingConnection, peer ne
 
 func TestOwnStarvationIsNotSilence(t *testing.T) {
 	if !sweepWithoutTasks(t, func(*outgoingConnection, net.Conn) {}) {
-		t.Error("a silent peer was not detected")
+		t.Error("an unresponsive peer was not detected")
 	}
 	if !sweepWithoutTasks(t, func(_ *outgoingConnection, peer net.Conn) { peer.Close() }) {
 		t.Error("the end of the stream counted as traffic")
 	}
 	if sweepWithoutTasks(t, func(_ *outgoingConnection, peer net.Conn) { _, _ = peer.Write([]byte{0}) }) {
-		t.Error("a peer whose bytes were unread counted as silent")
+		t.Error("a peer whose bytes were unread counted as unresponsive")
 	}
 	if sweepWithoutTasks(t, func(c *outgoingConnection, _ net.Conn) { c.sendPing() }) {
-		t.Error("a peer whose ping was unsent counted as silent")
+		t.Error("a peer whose ping was unsent counted as unresponsive")
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// layoutBlocker fails a borrower's requests for layouts while isBlocking is set.
+// layoutBlocker fails a referencing shard's requests for layouts while isBlocking is set.
 type layoutBlocker struct {
 	rpc.Transport
 	isBlocking *bool
@@ -26,8 +26,8 @@ func (b layoutBlocker) Call(ctx context.Context, address string, method rpc.Meth
 	return b.Transport.Call(ctx, address, method, timeout, body...)
 }
 
-// The chunk looks healthy to the borrower from the return of its node until that frees it.
-func TestBorrowerLearnsOfAReplacedChunkThatReturns(t *testing.T) {
+// The chunk looks healthy to the referencing shard from the return of its node until that frees it.
+func TestReferencingShardLearnsOfAReplacedChunkThatReturns(t *testing.T) {
 	isBlocking := false
 	options := simcluster.Options{NodeCount: 15, Configure: func(config *node.Config) {
 		config.SplitTileCount, config.Transport = 200, layoutBlocker{config.Transport, &isBlocking}
