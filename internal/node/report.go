@@ -22,7 +22,7 @@ func (n *Node) GetNodeReport() control.NodeReport {
 	return control.NodeReport{
 		StorageEpoch: storage.StorageEpoch, FillPercent: storage.FillPercent, IsFileSystemFull: storage.IsFileSystemFull,
 		CapacityBytes: storage.CapacityBytes, IsRebuilding: storage.IsRebuilding, Groups: n.application.getGroupReports(),
-		Observations: n.Prober.ListObservations(),
+		Observations: n.Prober.ListObservations(), CheckpointQuotaBytes: n.Shards.GetCheckpointQuota().GetNodeBytes(),
 	}
 }
 

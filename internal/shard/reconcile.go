@@ -24,8 +24,8 @@ const (
 	stepRegisterLocalities
 )
 
-// ReconcileSteps must each have run on all shards before the next. An owner that has adopted a segment of
-// its own parent asserts that in the second.
+// ReconcileSteps must each have run on all shards before the next. The second is for leaders of version 2.1,
+// which do not pass asserted references on.
 var ReconcileSteps = [...]ReconcileStep{stepAssertReferences, stepAssertReferences, stepDropStaleReferences, stepRegisterLocalities}
 
 // ErrStillSplitting means that a shard is still dropping the entries outside its range.

@@ -190,6 +190,9 @@ func (s *Service) listViews() (views []state.View) {
 	return views
 }
 
+// GetCheckpointQuota returns the node's part in the reservation of capacity for checkpoints.
+func (s *Service) GetCheckpointQuota() *jobs.CheckpointQuota { return &s.jobs.CheckpointQuota }
+
 // NotifyMapChanged has the leaders look for work that the new map causes. It never blocks.
 func (s *Service) NotifyMapChanged() { s.mapChanged.Notify() }
 
@@ -210,8 +213,13 @@ func (s *Service) runScheduler() {
 			}
 			s.jobs.Budget.Update(s.shared, s.Store, sample)
 		}
-		for _, current := range leaders {
+		jobSets := make([]*jobs.Set, len(leaders))
+		for index, current := range leaders {
 			current.jobs.Schedule()
+			jobSets[index] = current.jobs
+		}
+		if clusterMap := s.Maps.GetMap(); clusterMap != nil {
+			s.jobs.CheckpointQuota.Update(clusterMap, s.shared.Stripes.GetGroups().GetUsableShare(), jobSets)
 		}
 		s.refusals.observeState(findRefusal(leaders), s.Scheduler.Now())
 	}

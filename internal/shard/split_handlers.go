@@ -71,7 +71,7 @@ func (r *attributionRequest) Decode(reader *wire.Reader) {
 
 // serveAttribution serves MethodAttribution.
 func (l *leader) serveAttribution(_ caller, request *attributionRequest) (codec.Encodable, error) {
-	return nil, l.jobs.RunWithAdoptionLock(func() error { return l.term.Sequencer.Commit(request.Operation) })
+	return nil, l.jobs.CommitAttribution(request.Operation)
 }
 
 // serveSharedCompaction serves MethodCompactShared.

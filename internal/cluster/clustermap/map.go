@@ -64,6 +64,8 @@ type Node struct {
 	FillPercent int `json:"fill_percent,omitempty"`
 	// IsFileSystemFull marks a node whose file systems refuse chunks, whatever FillPercent is.
 	IsFileSystemFull bool `json:"is_file_system_full,omitempty"`
+	// CheckpointQuotaBytes is the capacity that the cluster reserves for the checkpoints of the node's leaders.
+	CheckpointQuotaBytes int64 `json:"checkpoint_quota_bytes,omitempty"`
 	// CapacityBytes is the size of the capacity disks that take chunks.
 	CapacityBytes int64 `json:"capacity_bytes,omitempty"`
 	// IsRebuilding marks a node that is rebuilding a slot table. It may have more space afterwards.

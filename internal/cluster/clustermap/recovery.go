@@ -32,12 +32,6 @@ type Recovery struct {
 	IsReported bool `json:"is_reported,omitempty"`
 }
 
-// MayFreeOrphan reports whether the leader of shard in leaderTerm may free an unreferenced chunk of
-// writeTerm. Entries that a recovery has lost may refer to it, so it stays until they are reported.
-func (m *Map) MayFreeOrphan(shard ShardID, writeTerm, leaderTerm uint64) bool {
-	return GetGeneration(writeTerm) == GetGeneration(leaderTerm) || m.IsRecoveryReported(shard, leaderTerm)
-}
-
 // IsRecoveryReported is false if leaderTerm follows a forced recovery of shard that has not been reported.
 func (m *Map) IsRecoveryReported(shard ShardID, leaderTerm uint64) bool {
 	generation := GetGeneration(leaderTerm)

@@ -64,6 +64,7 @@ func planNodeState(node clustermap.Node, last *heartbeat, silence time.Duration,
 		last.copyTo(&node)
 		node.State, node.StorageEpoch, node.IsRebuilding = clustermap.NodeUp, last.StorageEpoch, last.IsRebuilding
 		node.CapacityBytes, node.IsFileSystemFull = last.CapacityBytes, last.IsFileSystemFull
+		node.CheckpointQuotaBytes = last.CheckpointQuotaBytes
 		if max(last.FillPercent-node.FillPercent, node.FillPercent-last.FillPercent) >= fillStep || max(last.FillPercent, node.FillPercent) >= exactFillPercent {
 			node.FillPercent = last.FillPercent
 		}

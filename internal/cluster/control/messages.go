@@ -31,6 +31,8 @@ type NodeReport struct {
 	CapacityBytes    int64         `json:"capacity_bytes,omitempty"`
 	IsRebuilding     bool          `json:"is_rebuilding,omitempty"`
 	Groups           []GroupReport `json:"groups,omitempty"`
+	// CheckpointQuotaBytes is 0 below feature level 3.
+	CheckpointQuotaBytes int64 `json:"checkpoint_quota_bytes,omitempty"`
 	// Observations is health.Prober.ListObservations. A node of feature level 2 neither sends nor reads it.
 	Observations []health.Observation `json:"observations,omitempty"`
 }

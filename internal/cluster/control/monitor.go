@@ -180,7 +180,9 @@ func (l *leader) planNodeStates(current *state, elapsed, stall, holdElapsed time
 		history := l.judge.GetHistory(node.ID)
 		isHistoryChanged := isHistoryDue(record, history, current.Settings)
 		record.History = history
-		isFillChanged := node.FillPercent != record.FillPercent || node.IsFileSystemFull != record.IsFileSystemFull
+		isFillChanged := node.FillPercent != record.FillPercent || node.IsFileSystemFull != record.IsFileSystemFull ||
+			node.CheckpointQuotaBytes != record.CheckpointQuotaBytes
+		record.CheckpointQuotaBytes = node.CheckpointQuotaBytes
 		isHoldChanged := node.HoldTime != record.HoldTime
 		silence := planSilence(record.Silence, node.State, now-observed.unresponsiveSince, current.Settings)
 		isSilenceChanged := silence != record.Silence

@@ -16,7 +16,7 @@ const (
     overwritten tile can have its earlier content. Repeat those deletes, purges and puts.
   - Staged tiles with too few surviving fragments. Reading one gives an error until it is overwritten or deleted.
   - Tiles that were deleted or overwritten since then, if their stripe was freed. Tiles that a compaction has moved since
-    then are searched for on the running nodes only, and large and multipart objects are not found. Start all nodes first.
+    then under version 2.1 are searched for on the running nodes only, and large objects are not found. Start all nodes first.
 `
 	checkpointLosses = `Every tile that a checkpoint has in a stripe returns, with its attributes. What is lost in each shard that continues from one:
   - Every change after the time shown. A tile that was deleted since then CAN RETURN, an overwritten tile can have its

@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/checkpoint"
@@ -20,8 +21,10 @@ import (
 	"stripeseal/internal/transport/protocol"
 )
 
-// A forced recovery can continue from a log that ends before a compaction. Its index then locates tiles in freed segments,
-// and the compaction's stripes are orphans. The leader adopts each orphan that has the key and the MD5 of such a tile.
+// Version 2.1 and earlier can free a compacted segment without a checkpoint. Until the shard's next checkpoint, a
+// forced recovery can continue from a log that ends before that compaction. Its index then locates tiles in freed
+// segments, and the compaction's stripes are orphans.
+// The leader adopts each orphan that has the key and the MD5 of such a tile.
 // A child of a later split reports the stripes that it shares. The state then has them without a live tile, and they are searched too.
 // So is a stripe of which the log has only the first moves.
 
@@ -38,15 +41,16 @@ const (
 
 // adoptionState is guarded by the runner's lock.
 type adoptionState struct {
+	term *leadership.Term
 	// areOrphansSearched means that adoptOrphans has succeeded, and isFinished that copyFromUndoneShards has too.
 	areOrphansSearched, isFinished bool
 	failureCount                   int
 	lastError                      error
 }
 
-// checkAdoptionFinished returns an error, with the cause of the last failure, while isAdoptionPending. It needs the runner's lock.
+// checkAdoptionFinished returns an error, with the cause of the last failure, while it is pending. It needs the runner's lock.
 func (e *environment) checkAdoptionFinished(clusterMap *clustermap.Map) error {
-	if !e.isAdoptionPending(clusterMap) {
+	if !e.adoption.isPending(clusterMap) {
 		return nil
 	}
 	var cause string
@@ -65,25 +69,24 @@ func (e *environment) waitForAdoption() (searchErr error) {
 	return cmp.Or(err, searchErr)
 }
 
-// isAdoptionPending reports whether the orphans of earlier generations are still to be searched. The segments of a
-// checkpoint are kept until a later one, so a shard that was restored from one needs no search. It needs the runner's lock.
-func (e *environment) isAdoptionPending(clusterMap *clustermap.Map) bool {
-	generation, record := clustermap.GetGeneration(e.term.Number), clusterMap.GetShard(e.term.ID)
-	return generation > 0 && !e.adoption.isFinished && (record == nil || record.Recovery.Generation < generation || !record.Recovery.IsFromCheckpoint)
+// isPending reports whether the orphans of earlier generations are still to be searched. A checkpoint names freed
+// segments only if it was written during an unfinished search, so at level 3 a restore from one needs none.
+func (a *adoptionState) isPending(clusterMap *clustermap.Map) bool {
+	generation, record := clustermap.GetGeneration(a.term.Number), clusterMap.GetShard(a.term.ID)
+	if generation == 0 || a.isFinished {
+		return false
+	}
+	isRestored := record != nil && record.Recovery.Generation >= generation && record.Recovery.IsFromCheckpoint
+	return !isRestored || !clusterMap.HasLevel(clustermap.Level3)
 }
 
-// isKeptForAdoption reports whether a segment without a live tile may still be adopted. It needs the runner's lock.
-func (e *environment) isKeptForAdoption(id chunkstore.SegmentID, clusterMap *clustermap.Map) bool {
-	return id.Shard == e.term.ID && e.isOfEarlierGeneration(id) && !checkpoint.IsPart(id) && !e.adoption.areOrphansSearched && e.isAdoptionPending(clusterMap)
-}
-
-func (e *environment) isOfEarlierGeneration(id chunkstore.SegmentID) bool {
-	return clustermap.GetGeneration(id.Term) < clustermap.GetGeneration(e.term.Number)
+func isOfEarlierGeneration(id chunkstore.SegmentID, term *leadership.Term) bool {
+	return clustermap.GetGeneration(id.Term) < clustermap.GetGeneration(term.Number)
 }
 
 // scheduleAdoption searches in each term until it succeeds, once the broken segments are known. The caller holds the runner's lock.
 func (j *Set) scheduleAdoption(clusterMap *clustermap.Map) {
-	if !j.isAdoptionPending(clusterMap) || !j.runner.canStart(jobAdoption) {
+	if !j.adoption.isPending(clusterMap) || !j.runner.canStart(jobAdoption) {
 		return
 	}
 	broken, err := j.collectBrokenSegments(clusterMap)
@@ -146,7 +149,7 @@ func (j *Set) adoptOrphans(broken map[chunkstore.SegmentID]*brokenSegment, clust
 	j.runner.lockShared()
 	ids = slices.DeleteFunc(ids, func(id chunkstore.SegmentID) bool {
 		holder := j.state.FindSegment(id)
-		if !j.isOfEarlierGeneration(id) || broken[id] != nil || holder != nil && holder.LiveBytes >= holder.Layout.TileBytes {
+		if !isOfEarlierGeneration(id, j.term) || broken[id] != nil || holder != nil && holder.LiveBytes >= holder.Layout.TileBytes {
 			return true
 		}
 		if holder != nil {
@@ -277,7 +280,7 @@ func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.Segmen
 	defer j.runner.closeWrite(id.WriteID)
 	// The moves are in one entry if they fit, so that a later term need not read the stripe again.
 	longest := slices.MaxFunc(adopted.tiles, func(a, b *liveTile) int { return len(a.key) - len(b.key) })
-	return j.RunWithAdoptionLock(func() error {
+	return j.runWithAdoptionLock(func() error {
 		j.runner.lockShared()
 		adopted.isRecorded = j.state.FindSegment(id) != nil
 		j.runner.unlockShared()
@@ -286,9 +289,9 @@ func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.Segmen
 	})
 }
 
-// RunWithAdoptionLock serializes the commits that can add an existing stripe to the state. A relocation that added it
+// runWithAdoptionLock serializes the commits that can add an existing stripe to the state. A relocation that added it
 // again would drop the references of other shards.
-func (j *Set) RunWithAdoptionLock(commit func() error) error {
+func (j *Set) runWithAdoptionLock(commit func() error) error {
 	if !j.adoptionLock.Acquire(context.Background(), 1, splitCallTimeout) {
 		return protocol.NewError(protocol.StatusUnavailable, "shard %d is still committing the adoption of another segment", j.term.ID)
 	}

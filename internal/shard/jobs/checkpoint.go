@@ -8,16 +8,11 @@ import (
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 )
-
-// A checkpoint refers to segments, so a segment whose tiles have moved or been overwritten is freed only once a checkpoint has
-// their new locations. A segment whose tiles are deleted is freed at once: a recovery that undoes those
-// deletes lists the tiles as unreadable.
 
 const (
 	// checkpointRetryDelay is the pause after a failure.
@@ -49,11 +44,10 @@ type MapExport struct {
 // Checkpointer decides when the shard writes a checkpoint. The runner's lock guards its fields.
 type Checkpointer struct {
 	*environment
-	reclaimer *Reclaimer
-	compactor *compactor
-	sealer    *Sealer
-	pacer     checkpoint.Pacer
-	budget    checkpoint.Budget
+	sizer  *checkpointSizer
+	sealer *Sealer
+	pacer  checkpoint.Pacer
+	budget checkpoint.Budget
 	// isRequested makes a run due, and needsBase makes it a base.
 	isRequested, needsBase bool
 	// lastNumber is that of the last part. Only the running task uses it.
@@ -74,8 +68,7 @@ type Checkpointer struct {
 	mapWaitingSince time.Duration
 	// isMapRequested means that another shard waits for the map.
 	isMapRequested bool
-	// shortage is set while runs are refused for lack of space.
-	shortage *spaceShortage
+	refused        refusedRun
 }
 
 // checkpointPlan is the input of one task.
@@ -90,20 +83,22 @@ type checkpointPlan struct {
 	// allowance bounds the stored bytes, unless a free waits for the run, which isAwaited means.
 	allowance int64
 	isAwaited bool
+	size      checkpointSize
+	// maxIncrementBytes is the size above which a run would exceed the quota, so that a base is written instead.
+	maxIncrementBytes int64
 }
 
 // scheduleCheckpoint starts a run if one is due. The caller holds the runner's lock.
 func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	c.sealer.scheduleUrgentSeal()
+	c.sizer.scheduleMeasurement(clusterMap)
 	status := c.state.GetCheckpointStatus()
 	observation := c.observe(clusterMap, status)
-	c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, observation.CoveredIndex)
 	isDue := c.pacer.Observe(observation) || c.isRequested || c.needsBase
 	isOverdue := c.isOverwriteOverdue(status, observation.FreeDelay == 0, clusterMap.Settings.ReclaimTime)
 	// The chunks of an earlier generation's checkpoints are kept until this one has its own.
 	isRecovered := clustermap.GetGeneration(c.term.Number) > 0 && !status.Manifest.IsOfGeneration(c.term.Number)
 	isMapDue := c.observeMap(clusterMap)
-	c.releaseUnneededSegments()
 	if !c.runner.canStart(jobCheckpoint) {
 		return
 	}
@@ -116,13 +111,13 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 			plan.cause, plan.allowance = device.CauseRepair, math.MaxInt64
 		}
 		// The frees after a split need a base of this shard and of each child. They exceed the allowance only for a purge, on full disks or beyond the space bound.
-		mayExceed := observation.FreeDelay == 0 || !c.isNarrowed() || c.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes
-		plan.isAwaited = c.isAwaitedByParent || isOverdue || mayExceed && c.mayHaveCheckpoint() && c.isFreeWaiting(status)
-		if plan.allowance >= c.requiredBytes || plan.isAwaited {
+		mayExceed := observation.FreeDelay == 0 || !c.isNarrowed() || c.retention.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes
+		plan.isAwaited = c.isAwaitedByParent || isOverdue || mayExceed && c.retention.isFreeWaiting()
+		isDelayed := c.refused.delaysRun(c.term.Now(), c.capacity.getReportedFillPercent(clusterMap), plan.size)
+		if (plan.allowance >= c.requiredBytes || plan.isAwaited) && !isDelayed {
 			c.startRun(plan, nil)
 			return
 		}
-		c.recordFailure()
 	}
 	if !isRecovered && isMapDue {
 		c.startRun(checkpointPlan{previous: status.Manifest, isOnlyForMap: true, cause: device.CauseCheckpoint, allowance: math.MaxInt64}, nil)
@@ -132,11 +127,11 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 // isOverwriteOverdue reports whether a run must exceed the allowance so that overwritten content is freed. That content
 // is never freed before the run, because the last checkpoint has no other for its key.
 func (c *Checkpointer) isOverwriteOverdue(status state.CheckpointStatus, isFreeUrgent bool, reclaimTime time.Duration) bool {
-	if status.OverwrittenIndex <= c.locks.checkpointedIndex || !c.mayHaveCheckpoint() {
+	if status.OverwrittenIndex <= c.retention.getCheckpointedIndex() {
 		return false
 	}
-	isAfterSplit := c.isNarrowed() || !status.Manifest.HasRecords()
-	return isFreeUrgent || c.getLag() >= reclaimTime/2 && (!isAfterSplit || c.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes)
+	isAfterSplit := c.isNarrowed() || !status.Manifest.HasRecords() && c.state.GetRangeState().Depth > 0
+	return isFreeUrgent || c.getLag() >= reclaimTime/2 && (!isAfterSplit || c.retention.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes)
 }
 
 // getLag is checkpoint.Pacer.GetLag, and includes the wait before this term. The caller holds the runner's lock.
@@ -173,9 +168,7 @@ func (c *Checkpointer) observe(clusterMap *clustermap.Map, status state.Checkpoi
 	if c.mapWaitingSince != 0 {
 		observation.MapLag = observation.Now - c.mapWaitingSince
 	}
-	if status.Manifest != nil {
-		observation.CoveredIndex = status.Manifest.Index
-	}
+	observation.CoveredIndex = c.retention.getCheckpointedIndex()
 	// A run after an overwrite also pads a stripe, which the next overwrite of that key empties.
 	if status.VacatedIndex <= observation.CoveredIndex {
 		observation.FreeDelay = clusterMap.Settings.ReclaimTime / 2
@@ -189,15 +182,14 @@ func (c *Checkpointer) observe(clusterMap *clustermap.Map, status state.Checkpoi
 // isSpaceNeeded reports whether the disks are too full for frees to wait. Until seals fail, the frees after a few small
 // overwrites do wait, because their run would take as much space as they return.
 func (c *Checkpointer) isSpaceNeeded(clusterMap *clustermap.Map, status state.CheckpointStatus, coveredIndex uint64) bool {
-	fillPercent := c.compactor.getFillPercent(clusterMap)
-	if fillPercent < compaction.PressureFillPercent {
+	if !c.capacity.isUnderPressure(clusterMap) {
 		return false
 	}
-	if fillPercent >= chunkstore.FullPercent || status.VacatedIndex > coveredIndex || status.OverwrittenIndex <= coveredIndex {
+	if c.capacity.isFull(clusterMap) || status.VacatedIndex > coveredIndex || status.OverwrittenIndex <= coveredIndex {
 		return true
 	}
 	// The pieces of an overwritten large object still count as live.
-	waitingBytes := c.sumUnreferencedBytes()
+	waitingBytes := c.retention.sumUnreferencedBytes()
 	return waitingBytes == 0 || waitingBytes >= minUrgentFreeBytes
 }
 
@@ -224,7 +216,15 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 	previous := plan.previous
 	// The lost entries of an earlier generation may have freed parts of its checkpoint.
 	plan.isBase = c.needsBase || !previous.HasRecords() || !previous.IsOfGeneration(c.term.Number) || previous.Keys != plan.rangeState.Keys
-	if geometry, err := c.term.Stripes.ChooseGeometry(cause); err == nil && cause == device.CauseCheckpoint {
+	clusterMap := c.term.Maps.GetMap()
+	plan.size = c.sizer.estimateSize()
+	plan.maxIncrementBytes = plan.size.getMaxBaseBytes() + c.sizer.getSlackBytes(clusterMap) - plan.size.chainBytes
+	if c.refused.delay > 0 {
+		// The disks lack the quota, so the smaller of the two runs is the one that may fit.
+		plan.maxIncrementBytes = plan.size.baseBytes
+	}
+	isBudgeted := cause == device.CauseCheckpoint && !c.capacity.isUnderPressure(clusterMap)
+	if geometry, err := c.term.Stripes.ChooseGeometry(cause); err == nil && isBudgeted {
 		age := c.pacer.GetLag()
 		if now, _ := c.term.Clock.Read(); previous.HasRecords() {
 			age = max(now.Timestamp.Sub(time.UnixMilli(previous.Time)), 0)
@@ -237,17 +237,8 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 		usage.TurnoverBytes, usage.TurnoverBalance = totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
 		plan.allowance = c.budget.GetAllowance(usage)
 	}
-	plan.isBase = plan.isBase || previous.IsBaseDue(totals.TileCount) && plan.allowance >= previous.EstimateBaseSize(totals.TileCount, c.sumPartBytes())
+	plan.isBase = plan.isBase || previous.IsBaseDue(totals.TileCount) && plan.allowance >= previous.EstimateBaseSize(totals.TileCount, plan.size.chainBytes)
 	return plan
-}
-
-func (c *Checkpointer) sumPartBytes() (total int64) {
-	for part := range c.state.VisitSegments {
-		if checkpoint.IsPart(part.Layout.ID) && part.LiveBytes > 0 {
-			total += int64(part.Layout.GetStoredBytes())
-		}
-	}
-	return total
 }
 
 // startRun calls finish, unless it is nil, with the runner's lock.
@@ -256,33 +247,30 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 	if !plan.isOnlyForMap {
 		c.isRequested, c.needsBase = false, false
 	}
-	run := &checkpointRun{environment: c.environment, checkpointPlan: plan, lastNumber: &c.lastNumber, shortage: c.shortage, freeBytes: sumFreeBytes(c.term.Maps.GetMap())}
-	if run.shortage == nil {
-		run.shortage = c.anticipateShortage(run)
-	}
-	credentials := c.term.Maps.GetMap().Credentials
-	c.runner.start(task{kind: jobCheckpoint, run: func() error { return run.updateShortage(run.writeCheckpoint()) }, finish: func(err error) {
-		c.shortage = run.shortage
+	run := &checkpointRun{environment: c.environment, checkpointPlan: plan, lastNumber: &c.lastNumber, sealer: c.sealer}
+	clusterMap, sample := c.term.Maps.GetMap(), c.sizer.startSample()
+	c.runner.start(task{kind: jobCheckpoint, run: run.writeCheckpoint, finish: func(err error) {
+		if run.isBase && (err == nil || errors.Is(err, errOverAllowance)) {
+			c.sizer.finishSample(sample, cmp.Or(run.storedBytes, run.measuredBytes))
+		}
 		if err == nil {
-			c.mapCredentials = credentials
+			c.mapCredentials = clusterMap.Credentials
 			c.recordSuccess(run)
 		} else {
 			c.isRequested, c.needsBase = c.isRequested || wasRequested, c.needsBase || neededBase || errors.Is(err, errUnreadableChain)
 			if errors.Is(err, errOverAllowance) {
 				// The margin is for the records that are added meanwhile.
-				c.requiredBytes, c.measuredTileCount = run.storedBytes+run.storedBytes/4, plan.tileCount
+				c.requiredBytes, c.measuredTileCount = run.measuredBytes+run.measuredBytes/4, plan.tileCount
 			}
-			if !plan.isOnlyForMap {
-				c.recordFailure()
+			if errors.Is(err, chunkstore.ErrFull) && len(run.parts) > 0 {
+				c.refused.recordRefusal(c.term.Now(), c.capacity.getReportedFillPercent(clusterMap), plan.size)
 			}
 			c.runner.postpone(jobCheckpoint, checkpointRetryDelay)
 		}
 		if finish != nil {
 			finish(err)
 		} else if err == nil && !plan.isOnlyForMap {
-			// On full disks, the next compaction waits for these frees, and its own frees for the next run.
-			c.reclaimer.scheduleFree(c.term.Maps.GetMap())
-			c.scheduleCheckpoint(c.term.Maps.GetMap())
+			c.scheduleReclaim()
 		}
 	}})
 }
@@ -297,57 +285,27 @@ func (c *Checkpointer) recordSuccess(run *checkpointRun) {
 		c.mapWriteTime = time.Duration(len(run.export.Encrypted)) * time.Second / mapBytesPerSecond
 		return
 	}
-	c.isAwaitedByParent, c.requiredBytes = false, 0
+	c.isAwaitedByParent, c.requiredBytes, c.refused = false, 0, refusedRun{}
 	if run.storedBytes > run.allowance {
 		c.requiredBytes, c.measuredTileCount = run.storedBytes, run.tileCount
 	}
-	c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, run.manifest.Index)
-	maps.DeleteFunc(c.locks.released, func(id chunkstore.SegmentID, _ struct{}) bool { return c.state.FindSegment(id) == nil })
 	c.pacer.RecordRun()
 }
 
-// recordFailure lets the frees go ahead if no checkpoint can name their segments.
-func (c *Checkpointer) recordFailure() {
-	if !c.mayHaveCheckpoint() {
-		c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, c.state.GetCommittedIndex())
-	}
-}
-
-// mayHaveCheckpoint reports whether a recovery may restore the shard from its own checkpoint or that of an ancestor.
-func (c *Checkpointer) mayHaveCheckpoint() bool {
-	return c.state.GetCheckpointStatus().Manifest.HasRecords() || c.state.GetRangeState().Depth > 0 || clustermap.GetGeneration(c.term.Number) > 0
-}
-
-// needsRedundancy reports whether a shard refers to the segment, or the last checkpoint may. The caller holds the runner's lock.
-func (c *Checkpointer) needsRedundancy(candidate *state.Segment) bool {
-	return candidate.IsReferenced() || c.locks.isKeptForCheckpoint(candidate)
-}
-
-// isFreeWaiting reports whether a segment is kept only until the next run.
-func (c *Checkpointer) isFreeWaiting(status state.CheckpointStatus) bool {
-	return status.VacatedIndex > c.locks.checkpointedIndex && len(c.state.SelectSegments(func(candidate *state.Segment) bool {
-		return !candidate.IsReferenced() && c.locks.isKeptForCheckpoint(candidate)
-	})) > 0
-}
-
-// sumUnreferencedBytes returns the size of the tiles in the segments that wait for their free.
-func (c *Checkpointer) sumUnreferencedBytes() (total int64) {
-	for candidate := range c.state.VisitSegments {
-		if !candidate.IsReferenced() {
-			total += int64(candidate.Layout.TileBytes)
-		}
-	}
-	return total
-}
-
-// isCompactionPostponed reports whether the allowance lacks the run that the frees of a compaction would need. The
+// isNextRunUnfunded reports whether the allowance lacks the run that the frees of a compaction would need. The
 // caller holds the runner's lock.
-func (c *Checkpointer) isCompactionPostponed() bool {
+func (c *Checkpointer) isNextRunUnfunded() bool {
 	// The allowance of a child may lack its first run.
 	if c.isNarrowed() && c.runner.getLastError(jobCheckpoint) != nil {
 		return true
 	}
-	return c.requiredBytes > 0 && c.mayHaveCheckpoint() && c.planRun(c.state.GetCheckpointStatus(), device.CauseCheckpoint).allowance < c.requiredBytes
+	return c.requiredBytes > 0 && c.planRun(c.state.GetCheckpointStatus(), device.CauseCheckpoint).allowance < c.requiredBytes
+}
+
+// isNextRunLate reports whether the last run has failed, or a change has waited well beyond maxFreeWait. The caller
+// holds the runner's lock.
+func (c *Checkpointer) isNextRunLate() bool {
+	return c.runner.getLastError(jobCheckpoint) != nil || c.pacer.GetLag() > maxFreeWait+checkpointWaitTimeout
 }
 
 // requestBase replaces all parts, because one cannot be repaired or must be rewritten. The caller holds the runner's lock.
@@ -355,11 +313,4 @@ func (c *Checkpointer) requestBase(part chunkstore.SegmentID) {
 	if current := c.state.FindSegment(part); current != nil && current.LiveBytes > 0 && c.runner.countRunning(jobCheckpoint) == 0 {
 		c.needsBase = true
 	}
-}
-
-// isOrphanKept reports whether an unreferenced chunk may be the newest checkpoint that a recovery would find.
-// The caller holds the runner's lock.
-func (c *Checkpointer) isOrphanKept(id chunkstore.ChunkID) bool {
-	return checkpoint.IsPart(id.Segment) && clustermap.GetGeneration(id.Segment.Term) < clustermap.GetGeneration(c.term.Number) &&
-		!c.state.GetCheckpointStatus().Manifest.IsOfGeneration(c.term.Number)
 }

@@ -29,9 +29,9 @@ const applyMargin = time.Second
 const narrowDataCount, narrowParityCount = 2, 2
 
 var (
-	errOverAllowance    = errors.New("the checkpoint would exceed the write budget, because keys and attributes are large beside the tiles")
-	errAwaitsOtherShard = errors.New("the checkpoint waits for that of another shard")
-	errUnreadableChain  = errors.New("the checkpoint is unreadable")
+	errOverAllowance   = errors.New("the checkpoint would exceed the write budget, because keys and attributes are large beside the tiles")
+	errOverQuota       = errors.New("the run would take the space that is reserved for a base")
+	errUnreadableChain = errors.New("the checkpoint is unreadable")
 )
 
 // checkpointRun is one task of a Checkpointer.
@@ -39,17 +39,13 @@ type checkpointRun struct {
 	*environment
 	checkpointPlan
 	lastNumber *uint64
-	// shortage is that of the previous run, and then of this one. freeBytes is the cluster's at the start.
-	shortage  *spaceShortage
-	freeBytes int64
+	sealer     *Sealer
 
 	export MapExport
 	limits stripeLimits
 	parts  []*WrittenStripe
-	// storedBytes is the size of the whole run, even if the allowance keeps it from being written.
-	storedBytes int64
-	// hasSentHead means that the disks may have the head, even if its write has failed.
-	hasSentHead bool
+	// storedBytes is the size of the parts that were written, and measuredBytes that of the parts that were measured.
+	storedBytes, measuredBytes int64
 	// manifest is set once the run is committed.
 	manifest *checkpoint.Manifest
 }
@@ -59,12 +55,12 @@ func (r *checkpointRun) writeCheckpoint() error {
 	write := r.writeMapRun
 	if !r.isOnlyForMap {
 		if err := r.waitForOtherShards(); err != nil {
-			return fmt.Errorf("%w: %w", errAwaitsOtherShard, err)
+			return fmt.Errorf("the checkpoint waits for that of another shard: %w", err)
 		}
-		if err := r.Checkpointer.sealer.sealUrgentTiles(); err != nil {
+		if err := r.sealer.sealUrgentTiles(); err != nil {
 			return err
 		}
-		write = r.writeRun
+		write = r.writeRunOrBase
 	}
 	now, isAgreed := r.term.Clock.Read()
 	if !isAgreed {
@@ -108,12 +104,12 @@ func (r *checkpointRun) commitRun(write func() (*checkpoint.Manifest, error)) (e
 // choosePartLimits gives parts fewer data chunks than a stripe of tiles may have if only three or four nodes take
 // chunks, so that a shard with a quorum can replace its checkpoint.
 func (e *environment) choosePartLimits(cause device.Cause) (stripeLimits, error) {
-	limits, err := e.relocator.chooseStripeLimits(cause)
+	limits, err := e.relocator.chooseStripeLimits(chunkstore.GetPartReserveCause(cause))
 	if err == nil {
 		return limits, nil
 	}
 	nodes := slices.DeleteFunc(slices.Clone(e.term.Maps.GetMap().Nodes), func(node clustermap.Node) bool {
-		return node.State != clustermap.NodeUp || node.IsDraining || node.FillPercent >= chunkstore.FullPercent
+		return node.State != clustermap.NodeUp || node.IsDraining || node.FillPercent >= 100
 	})
 	if len(nodes) <= narrowParityCount {
 		return limits, err
@@ -125,36 +121,50 @@ func (e *environment) choosePartLimits(cause device.Cause) (stripeLimits, error)
 // partStore receives the parts of a run.
 type partStore func(part checkpoint.PartID, content []byte, isHead bool) error
 
-// writeIfFunded writes no part of a run that exceeds the allowance or is not expected to fit. To measure a run of several parts, it calls encode twice.
-func (r *checkpointRun) writeIfFunded(encode func(store partStore) (*checkpoint.Manifest, error)) (*checkpoint.Manifest, error) {
-	spaceLimit := r.shortage.getSpaceLimit(r.freeBytes, r.term.Now())
-	limit := spaceLimit
-	if !r.isAwaited {
-		limit = min(limit, r.allowance)
+// measurePart is a partStore that only adds to measuredBytes.
+func (r *checkpointRun) measurePart(_ checkpoint.PartID, content []byte, _ bool) error {
+	_, size := checkpoint.ChooseGeometry(r.limits.geometry, r.limits.maxChunkSize, len(content))
+	r.measuredBytes += int64(size)
+	if r.term.IsStopped() {
+		return replication.ErrNotLeader
 	}
-	if limit == math.MaxInt64 {
+	return nil
+}
+
+// checkMeasuredBytes returns errOverQuota or errOverAllowance if a run of measuredBytes must not be written.
+func (r *checkpointRun) checkMeasuredBytes() error {
+	if !r.isBase && r.measuredBytes > r.maxIncrementBytes {
+		return errOverQuota
+	}
+	if !r.isAwaited && r.measuredBytes > r.allowance {
+		return errOverAllowance
+	}
+	return nil
+}
+
+// writeWithinLimits writes no part of a run that checkMeasuredBytes refuses. To measure a run of several parts, it
+// calls encode twice.
+func (r *checkpointRun) writeWithinLimits(encode func(partStore) (*checkpoint.Manifest, error)) (*checkpoint.Manifest, error) {
+	if quota := &r.node.CheckpointQuota; r.isBase && quota.GetNodeBytes() > 0 {
+		quota.baseLock.Acquire(context.Background(), 1, sched.Forever)
+		defer quota.baseLock.Release(1)
+	}
+	if r.isBase && (r.isAwaited || r.allowance == math.MaxInt64) {
 		return encode(r.storePart)
 	}
-	var measuredBytes int64
+	r.measuredBytes = 0
 	manifest, err := encode(func(part checkpoint.PartID, content []byte, isHead bool) error {
-		_, size := checkpoint.ChooseGeometry(r.limits.geometry, r.limits.maxChunkSize, len(content))
-		isOnlyPart := isHead && measuredBytes == 0
-		if measuredBytes += int64(size); isOnlyPart && measuredBytes <= limit {
-			return r.storePart(part, content, isHead)
+		isOnlyPart := isHead && r.measuredBytes == 0
+		if err := r.measurePart(part, content, isHead); err != nil || !isOnlyPart || r.checkMeasuredBytes() != nil {
+			return err
 		}
-		if r.term.IsStopped() {
-			return replication.ErrNotLeader
-		}
-		return nil
+		return r.storePart(part, content, isHead)
 	})
-	switch {
-	case err != nil || len(r.parts) > 0:
+	if err != nil || len(r.parts) > 0 {
 		return manifest, err
-	case measuredBytes > spaceLimit:
-		return nil, fmt.Errorf("the checkpoint needs %d bytes: %w", measuredBytes, chunkstore.ErrFull)
-	case measuredBytes > limit:
-		r.storedBytes = measuredBytes
-		return nil, errOverAllowance
+	}
+	if err := r.checkMeasuredBytes(); err != nil {
+		return nil, err
 	}
 	return encode(r.storePart)
 }
@@ -203,6 +213,15 @@ func (r *checkpointRun) copyManifest(isReplaced func(last checkpoint.Run) bool) 
 	return manifest
 }
 
+func (r *checkpointRun) writeRunOrBase(startTime int64) (*checkpoint.Manifest, error) {
+	manifest, err := r.writeRun(startTime)
+	if errors.Is(err, errOverQuota) {
+		r.isBase = true
+		return r.writeRun(startTime)
+	}
+	return manifest, err
+}
+
 // writeRun writes the records that have changed, or all.
 func (r *checkpointRun) writeRun(startTime int64) (*checkpoint.Manifest, error) {
 	manifest := checkpoint.Manifest{
@@ -238,7 +257,7 @@ func (r *checkpointRun) writeRun(startTime int64) (*checkpoint.Manifest, error) 
 	if run.HasMap = run.HasMap || r.isBase && r.term.ID == checkpoint.MapShard; run.HasMap {
 		encryptedMap = r.export.Encrypted
 	}
-	return r.writeIfFunded(func(store partStore) (*checkpoint.Manifest, error) {
+	return r.writeWithinLimits(func(store partStore) (*checkpoint.Manifest, error) {
 		writer := r.newWriter(encryptedMap, store)
 		if err := r.addRecords(snapshot, keys, writer); err != nil {
 			return nil, err
@@ -271,7 +290,7 @@ func (r *checkpointRun) storePart(part checkpoint.PartID, content []byte, isHead
 	}
 	r.term.BackgroundMemory.Acquire(context.Background(), int64(storedBytes), sched.Forever)
 	defer r.term.BackgroundMemory.Release(int64(storedBytes))
-	*r.lastNumber, r.hasSentHead = part.Number, isHead
+	*r.lastNumber = part.Number
 	id := checkpoint.MarkWideHead(chunkstore.SegmentID{Shard: r.term.ID, WriteID: part.GetWriteID(geometry, isHead)})
 	r.runner.lock()
 	r.locks.openWrites[id.WriteID] = r.term.Maps.GetMap()
@@ -325,12 +344,8 @@ func (r *checkpointRun) waitForOtherShards() error {
 	if record := clusterMap.GetShard(r.term.ID); record == nil || record.Range != keys {
 		return fmt.Errorf("map version %d does not have the shard's range yet", clusterMap.Version)
 	}
-	timeout := checkpointWaitTimeout
-	if r.shortage != nil {
-		timeout = checkpointRetryDelay // No segment is released during the wait.
-	}
 	for start := keys.End; isNarrowed && start != "" && r.previous.Keys.Contains(start); {
-		covered, err := waitForCheckpoint(r.term, clusterMap.FindShard(start).ID, CheckpointRequest{isAwaited: r.isAwaited || r.cause != device.CauseCheckpoint}, timeout)
+		covered, err := waitForCheckpoint(r.term, clusterMap.FindShard(start).ID, CheckpointRequest{isAwaited: r.isAwaited || r.cause != device.CauseCheckpoint}, checkpointWaitTimeout)
 		if err != nil {
 			return err
 		} else if !covered.Contains(start) {
@@ -341,6 +356,6 @@ func (r *checkpointRun) waitForOtherShards() error {
 	if r.term.ID == checkpoint.MapShard {
 		return nil
 	}
-	_, err := waitForCheckpoint(r.term, checkpoint.MapShard, CheckpointRequest{mapVersion: clusterMap.Version}, timeout)
+	_, err := waitForCheckpoint(r.term, checkpoint.MapShard, CheckpointRequest{mapVersion: clusterMap.Version}, checkpointWaitTimeout)
 	return err
 }

@@ -12,11 +12,11 @@ func (c *Checkpointer) AnswerUploadQuery(kind protocol.UploadQueryKind) (require
 		if c.state.GetRangeState().Depth > 0 && !status.Manifest.HasRecords() {
 			status.OverwrittenIndex = max(status.OverwrittenIndex, 1)
 		}
-		return status.OverwrittenIndex, c.locks.checkpointedIndex
+		return status.OverwrittenIndex, c.retention.getCheckpointedIndex()
 	}
-	if kind == protocol.QueryPiecesAndCheckpoint && status.UrgentIndex > c.locks.checkpointedIndex {
+	if kind == protocol.QueryPiecesAndCheckpoint && status.UrgentIndex > c.retention.getCheckpointedIndex() {
 		c.isRequested = true
 		c.scheduleCheckpoint(c.term.Maps.GetMap())
 	}
-	return status.UrgentIndex, c.locks.checkpointedIndex
+	return status.UrgentIndex, c.retention.getCheckpointedIndex()
 }

@@ -15,6 +15,8 @@ import (
 // leader knows nothing, and asks every node that holds one.
 type chunkTracker struct {
 	*environment
+	// mayNeedRepair means that chunks are lost or unverified. The runner's lock guards it.
+	mayNeedRepair bool
 	// presence is indexed by position.
 	presence map[chunkstore.SegmentID][]chunkPresence
 	// unsalvageableBytes is the live bytes that a broken segment had when a tile was last found on its lost chunks.

@@ -1,8 +1,6 @@
 package jobs
 
 import (
-	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -11,15 +9,19 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 )
+
+// checkpointProgress tells whether the checkpoint that frees a compaction's victims will follow soon.
+type checkpointProgress interface {
+	isNextRunUnfunded() bool
+	isNextRunLate() bool
+}
 
 // compactor rewrites partly dead segments.
 type compactor struct {
 	*environment
-	sealer    *Sealer
-	reclaimer *Reclaimer
+	checkpoints checkpointProgress
 	// reservedBytes is the part of the write budget that running tasks will spend.
 	reservedBytes int64
 	// sharedPartBytes is the live bytes of the shared victims since fillReportDelay before sharedPartResetAt.
@@ -32,17 +34,12 @@ type compactor struct {
 
 // scheduleCompaction starts the jobs that package compaction chooses. The caller holds the runner's lock.
 func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
-	for c.runner.canStart(jobCompaction) && !c.isWaitingForReserve() {
+	for c.runner.canStart(jobCompaction) && !c.isWaitingForSpace(clusterMap) {
 		isPaused := c.term.Governor.GetPause(admission.Compaction) > 0
-		if (isPaused || c.Checkpointer.isCompactionPostponed()) && c.getFillPercent(clusterMap) < compaction.PressureFillPercent {
+		if (isPaused || c.checkpoints.isNextRunUnfunded()) && !c.capacity.isUnderPressure(clusterMap) {
 			return
 		}
-		shortage := c.Checkpointer.shortage
-		victims, cause := c.chooseVictims(clusterMap, shortage)
-		// One job whose free waits makes the next run due, which shows whether a checkpoint fits by now.
-		if len(victims) == 0 && shortage != nil && !c.Checkpointer.isFreeWaiting(c.state.GetCheckpointStatus()) {
-			victims, cause = c.chooseVictims(clusterMap, nil)
-		}
+		victims, cause := c.chooseVictims(clusterMap)
 		if len(victims) == 0 {
 			return
 		}
@@ -69,19 +66,14 @@ func (c *compactor) startCompaction(victims []*state.Segment, cause device.Cause
 		c.recordAdmission(err, writer.usesReserve)
 		c.reservedBytes -= cost
 		c.node.Budget.finishJob(cost)
-		latest := c.term.Maps.GetMap()
-		c.Checkpointer.scheduleCheckpoint(latest)
-		c.reclaimer.scheduleFree(latest)
-		c.scheduleCompaction(latest)
+		c.scheduleReclaim()
 	}})
 	return cost
 }
 
-// chooseVictims omits the segments whose free shortage blocks.
-func (c *compactor) chooseVictims(clusterMap *clustermap.Map, shortage *spaceShortage) ([]*state.Segment, device.Cause) {
+func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment, device.Cause) {
 	segments := c.state.SelectSegments(func(candidate *state.Segment) bool {
-		return candidate.LiveBytes > 0 && candidate.LiveBytes < candidate.AttributedBytes && c.locks.isIdle(candidate) && c.chunks.getBackoff(candidate.Layout.ID) == 0 &&
-			!shortage.blocksFree(candidate)
+		return candidate.LiveBytes > 0 && candidate.LiveBytes < candidate.AttributedBytes && c.locks.isIdle(candidate) && c.chunks.getBackoff(candidate.Layout.ID) == 0
 	})
 	if len(segments) == 0 {
 		return nil, 0
@@ -116,7 +108,7 @@ func (c *compactor) getConditions(clusterMap *clustermap.Map) (compaction.Condit
 		StripeCapacity: stripeCapacity,
 		MinStripeBytes: limits.getMinBytes(),
 		ReclaimTime:    clusterMap.Settings.ReclaimTime,
-		FillPercent:    c.getFillPercent(clusterMap),
+		FillPercent:    c.capacity.getFillPercent(clusterMap),
 	}, err
 }
 
@@ -141,40 +133,6 @@ func (c *compactor) listCandidates(segments []*state.Segment) []compaction.Candi
 		}
 	}
 	return candidates
-}
-
-// getFillPercent returns that of the cluster's usable capacity. The map lags, so a refused seal counts as full. The
-// caller holds the runner's lock.
-func (c *compactor) getFillPercent(clusterMap *clustermap.Map) int {
-	if errors.Is(c.sealer.getSealError(), chunkstore.ErrFull) {
-		return 100
-	}
-	return c.getReportedFillPercent(clusterMap)
-}
-
-// getReportedFillPercent depends only on the map. File systems that stop all seals put every shard under pressure,
-// also one without puts: it may hold the dead bytes, or a part of each shared segment.
-func (c *compactor) getReportedFillPercent(clusterMap *clustermap.Map) int {
-	fillPercent := int(math.Round(float64(clustermap.GetFillPercent(clusterMap.Nodes)) / c.term.Stripes.GetGroups().GetUsableShare()))
-	if areSealsBlockedByFileSystems(clusterMap.Nodes) {
-		return max(fillPercent, compaction.PressureFillPercent)
-	}
-	return fillPercent
-}
-
-// areSealsBlockedByFileSystems reports whether some file systems are full, and too few other nodes have space for a stripe.
-func areSealsBlockedByFileSystems(nodes []clustermap.Node) bool {
-	hasFullFileSystem, usableCount := false, 0
-	for index := range nodes {
-		switch node := &nodes[index]; {
-		case !isChunkDestination(node):
-		case node.IsFileSystemFull:
-			hasFullFileSystem = true
-		case node.FillPercent < chunkstore.FullPercent:
-			usableCount++
-		}
-	}
-	return hasFullFileSystem && usableCount < clustermap.VoterCount
 }
 
 // maxFutureTime is how far a stored time may be ahead of the cluster time before it counts as unknown.

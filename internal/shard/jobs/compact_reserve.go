@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"stripeseal/internal/shard/state"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/chunkstore"
 )
 
@@ -22,11 +22,13 @@ const (
 // usesReserve needs the runner's lock, as do the other methods of this file.
 func (c *compactor) usesReserve() bool { return c.term.Now() < c.usesReserveUntil }
 
-// isWaitingForReserve reports whether the previous victim must be freeable before the next job starts.
-func (c *compactor) isWaitingForReserve() bool {
-	return c.usesReserve() && (c.runner.countRunning(jobCompaction) > 0 || len(c.state.SelectSegments(func(candidate *state.Segment) bool {
-		return !candidate.IsReferenced() && c.locks.isKeptForCheckpoint(candidate) && !c.Checkpointer.shortage.blocksFree(candidate)
-	})) > 0)
+// isWaitingForSpace reports whether the previous victims must be freeable before the next job starts. A job takes
+// space, and returns none until the next checkpoint. The fill level omits the space that a repair needs.
+func (c *compactor) isWaitingForSpace(clusterMap *clustermap.Map) bool {
+	if c.usesReserve() || c.capacity.isFull(clusterMap) || c.chunks.mayNeedRepair {
+		return c.runner.countRunning(jobCompaction) > 0 || c.retention.isFreeWaiting()
+	}
+	return c.checkpoints.isNextRunLate() && c.retention.isFreeWaiting()
 }
 
 // recordAdmission notes the result of a job.

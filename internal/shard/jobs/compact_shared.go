@@ -34,23 +34,21 @@ const (
 // isSharedCompactionDue reports whether sharedCompactor chooses among the shared segments. It depends only on the
 // map, so that all shards agree.
 func (c *compactor) isSharedCompactionDue(clusterMap *clustermap.Map) bool {
-	return c.getReportedFillPercent(clusterMap) >= compaction.PressureFillPercent
+	return c.capacity.getReportedFillPercent(clusterMap) >= compaction.PressureFillPercent
 }
 
 // getSharedPartLimit returns the live bytes of shared segments that the shard may rewrite by its own choice, so that
 // all shards together stay below compaction.CriticalFillPercent while the map lags. The caller holds the runner's lock.
 func (c *compactor) getSharedPartLimit(clusterMap *clustermap.Map) int {
-	const maxStripeCost = 2
 	if c.isSharedCompactionDue(clusterMap) {
 		return 0
 	}
 	if now := c.term.Now(); now >= c.sharedPartResetAt {
 		c.sharedPartBytes, c.sharedPartResetAt = 0, now+fillReportDelay
 	}
-	rawBytes := int(clustermap.GetMeanCapacity(clusterMap.Nodes)) * clustermap.CountStorageNodes(clusterMap.Nodes)
-	freeBytes := rawBytes / 100 * (compaction.CriticalFillPercent - c.getReportedFillPercent(clusterMap))
+	freePercent := compaction.CriticalFillPercent - c.capacity.getReportedFillPercent(clusterMap)
 	// One victim is allowed even if no node has reported its capacity.
-	return max(freeBytes/maxStripeCost/len(clusterMap.Shards), 1) - c.sharedPartBytes
+	return max(freePercent*int(getShardBytesPerPercent(clusterMap))/maxStripeCost, 1) - c.sharedPartBytes
 }
 
 // SharedCompactionRequest is the request of MethodCompactShared.
@@ -171,17 +169,12 @@ func (s *sharedCompactor) serveRequest(request SharedCompactionRequest) (liveByt
 	counts, indexesByShard := make(liveByteCounts, len(request.ids)), map[clustermap.ShardID][]int{}
 	var evacuated []*state.Segment
 	s.runner.lock()
-	isFreeWaiting := s.Checkpointer.isFreeWaiting(s.state.GetCheckpointStatus())
 	for index, id := range request.ids {
 		holder := s.state.FindSegment(id)
 		if holder == nil {
 			continue
 		}
 		counts[index] = holder.LiveBytes
-		// A segment whose free would wait counts as wholly live, except for one job that makes the next run due.
-		if !request.isEvacuation && isFreeWaiting && s.Checkpointer.shortage.blocksFree(holder) {
-			counts[index] = holder.Layout.TileBytes
-		}
 		// An unreadable segment is neither awaited nor chosen.
 		switch isUnreadable := holder.LiveBytes > 0 && s.chunks.isUnreadable(id); {
 		case isUnreadable && request.isEvacuation:
@@ -196,7 +189,8 @@ func (s *sharedCompactor) serveRequest(request SharedCompactionRequest) (liveByt
 		}
 	}
 	// The limit of jobs does not apply, because the shard's own victims could occupy it permanently.
-	if len(evacuated) > 0 && s.runner.countRunning(jobRules[jobCompaction].excludedBy...) == 0 && !s.state.IsImporting() && !s.isWaitingForReserve() {
+	if len(evacuated) > 0 && s.runner.countRunning(jobRules[jobCompaction].excludedBy...) == 0 && !s.state.IsImporting() &&
+		!s.isWaitingForSpace(s.term.Maps.GetMap()) {
 		if s.usesReserve() {
 			evacuated = evacuated[:1]
 		}

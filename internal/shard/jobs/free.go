@@ -40,13 +40,12 @@ func (r *Reclaimer) getFreedAt(id chunkstore.SegmentID) (freedAt time.Duration, 
 
 // scheduleFree frees the segments without live tiles. The caller holds the runner's lock.
 func (r *Reclaimer) scheduleFree(clusterMap *clustermap.Map) {
-	// Until a recovery is reported, other shards may use segments that a restored one takes for dead.
-	if !r.runner.canStart(jobFree) || !clusterMap.MayFreeOrphan(r.term.ID, 0, r.term.Number) {
+	if !r.runner.canStart(jobFree) {
 		return
 	}
 	now := r.term.Now()
 	dead := r.state.SelectSegments(func(candidate *state.Segment) bool {
-		if !r.locks.isFreeable(candidate) || !r.locks.isIdle(candidate) || r.isKeptForAdoption(candidate.Layout.ID, clusterMap) {
+		if !r.retention.mayFreeSegment(candidate, clusterMap) || !r.locks.isIdle(candidate) {
 			return false
 		}
 		freedAt, isFreed := r.freedAt[candidate.Layout.ID]
@@ -159,7 +158,7 @@ func (r *Reclaimer) classifyChunk(id chunkstore.ChunkID, node clustermap.NodeID,
 		return chunkUndecided
 	}
 	holder := r.state.FindSegment(id.Segment)
-	isLive := holder != nil && !r.locks.isFreeable(holder) && int(id.Position) < len(holder.Layout.Chunks)
+	isLive := holder != nil && r.retention.isNeeded(holder) && int(id.Position) < len(holder.Layout.Chunks)
 	isReferenced := isLive && holder.Layout.Chunks[id.Position].Node == node && holder.Layout.Chunks[id.Position].Write == id.Write
 	switch {
 	case isReferenced && !r.locks.isIdle(holder):
@@ -169,15 +168,10 @@ func (r *Reclaimer) classifyChunk(id chunkstore.ChunkID, node clustermap.NodeID,
 		return chunkReferenced
 	case isLive:
 		return chunkReplaced
-	case !r.mayFreeOrphan(id, clusterMap):
+	case !r.retention.mayFreeUnreferencedChunks(id.Segment, clusterMap):
 		return chunkUndecided
 	}
 	return chunkOrphaned
-}
-
-// mayFreeOrphan reports that no recovery needs an unreferenced chunk. It needs the runner's lock.
-func (r *Reclaimer) mayFreeOrphan(id chunkstore.ChunkID, clusterMap *clustermap.Map) bool {
-	return clusterMap.MayFreeOrphan(r.term.ID, id.Write.Term, r.term.Number) && !r.Checkpointer.isOrphanKept(id) && !r.isKeptForAdoption(id.Segment, clusterMap)
 }
 
 // QueryOrphans asks the leader of shard which of a node's chunks are orphans.

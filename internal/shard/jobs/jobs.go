@@ -23,6 +23,7 @@ type Node struct {
 	// A shard splits above splitTileCount tiles, or above splitLoad.
 	splitTileCount, splitLoad int64
 	Budget                    Budget
+	CheckpointQuota           CheckpointQuota
 	// ExportMap returns the cluster map for a checkpoint.
 	ExportMap func() MapExport
 	// GetSecretDigest returns the MapExport.SecretDigest that an export would have now.
@@ -41,11 +42,12 @@ type Node struct {
 // NewNode uses defaults for limits that are 0.
 func NewNode(scheduler sched.Scheduler, splits SplitRegistry, splitTileCount, splitLoad int64) *Node {
 	return &Node{
-		splits:         splits,
-		splitTileCount: cmp.Or(splitTileCount, defaultSplitTileCount),
-		splitLoad:      cmp.Or(splitLoad, defaultSplitLoad),
-		slideStepLock:  sched.NewSemaphore(scheduler, 1),
-		repairLock:     sched.NewSemaphore(scheduler, 1),
+		splits:          splits,
+		splitTileCount:  cmp.Or(splitTileCount, defaultSplitTileCount),
+		splitLoad:       cmp.Or(splitLoad, defaultSplitLoad),
+		CheckpointQuota: CheckpointQuota{baseLock: sched.NewSemaphore(scheduler, 1)},
+		slideStepLock:   sched.NewSemaphore(scheduler, 1),
+		repairLock:      sched.NewSemaphore(scheduler, 1),
 	}
 }
 
@@ -61,20 +63,25 @@ type environment struct {
 	chunks         *chunkTracker
 	relocator      *relocator
 	adoption       *adoptionState
-	Checkpointer   *Checkpointer
+	retention      *retention
+	capacity       capacityModel
+	// requestBase is that of the Checkpointer, and scheduleReclaim that of the Set.
+	requestBase     func(part chunkstore.SegmentID)
+	scheduleReclaim func()
 }
 
 // Set is the background work of one term.
 type Set struct {
 	*environment
-	Sealer     *Sealer
-	Purger     *Purger
-	Splitter   *Splitter
-	Reclaimer  *Reclaimer
-	Rebalancer *Rebalancer
-	compactor  *compactor
-	repairer   *repairer
-	slides     *slideMaintainer
+	Sealer       *Sealer
+	Checkpointer *Checkpointer
+	Purger       *Purger
+	Splitter     *Splitter
+	Reclaimer    *Reclaimer
+	Rebalancer   *Rebalancer
+	compactor    *compactor
+	repairer     *repairer
+	slides       *slideMaintainer
 
 	sharedCompactor *sharedCompactor
 	adoptionLock    *sched.Semaphore
@@ -82,21 +89,26 @@ type Set struct {
 
 // NewSet starts no task.
 func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set {
-	e := &environment{node: node, term: term, state: term.State, catalog: registry, locks: newSegmentLocks(), adoption: &adoptionState{}}
+	e := &environment{node: node, term: term, state: term.State, catalog: registry, locks: newSegmentLocks(), adoption: &adoptionState{term: term}}
 	e.catalogSweeper = catalog.NewSweeper(registry, term.Now())
 	e.runner = &runner{term: term, locks: e.locks, failures: &node.failures, running: map[uint64]jobKind{}}
 	e.chunks = newChunkTracker(e)
-	e.relocator, e.Checkpointer = &relocator{environment: e}, &Checkpointer{environment: e}
+	e.relocator, e.capacity = &relocator{environment: e}, capacityModel{term: term, runner: e.runner}
+	e.retention = &retention{term: term, locks: e.locks, adoption: e.adoption, pinned: map[chunkstore.SegmentID]struct{}{}}
 	j := &Set{environment: e, repairer: &repairer{e}, adoptionLock: sched.NewSemaphore(term.Scheduler, 1)}
 	j.Sealer = &Sealer{environment: e, progress: &sched.Event{}}
-	j.Rebalancer = &Rebalancer{environment: e, repairer: j.repairer, sealer: j.Sealer}
+	j.Checkpointer = &Checkpointer{environment: e, sealer: j.Sealer, sizer: &checkpointSizer{environment: e}}
+	j.Rebalancer = &Rebalancer{environment: e, repairer: j.repairer, sealer: j.Sealer, checkpointer: j.Checkpointer}
 	j.Reclaimer = &Reclaimer{environment: e, freedAt: map[chunkstore.SegmentID]time.Duration{}}
-	j.compactor = &compactor{environment: e, sealer: j.Sealer, reclaimer: j.Reclaimer}
+	j.compactor = &compactor{environment: e, checkpoints: j.Checkpointer}
 	j.sharedCompactor = &sharedCompactor{compactor: j.compactor}
-	j.Checkpointer.reclaimer, j.Checkpointer.compactor, j.Checkpointer.sealer = j.Reclaimer, j.compactor, j.Sealer
+	e.requestBase, e.scheduleReclaim = j.Checkpointer.requestBase, j.scheduleReclaim
 	j.Splitter = &Splitter{environment: e, sealer: j.Sealer, load: loadTracker{limit: node.splitLoad, windowStart: term.Now()}}
 	j.slides = &slideMaintainer{environment: e, unbalanced: map[tile.RoutingKey]struct{}{}}
-	j.Purger = &Purger{environment: e, reclaimer: j.Reclaimer, splitter: j.Splitter, requests: map[protocol.RequestID]*purgeProgress{}}
+	j.Purger = &Purger{
+		environment: e, reclaimer: j.Reclaimer, splitter: j.Splitter, sealer: j.Sealer, checkpointer: j.Checkpointer,
+		requests: map[protocol.RequestID]*purgeProgress{},
+	}
 	return j
 }
 
@@ -125,6 +137,15 @@ func (j *Set) Schedule() {
 	j.term.Index.RemoveIdleFilters(j.term.Now())
 	j.Splitter.scheduleSplit(clusterMap)
 	j.slides.scheduleMaintenance(clusterMap)
+}
+
+// scheduleReclaim follows a compaction or a checkpoint at once, because on full disks each step of reclaiming space
+// waits for the previous one. The caller holds the runner's lock.
+func (j *Set) scheduleReclaim() {
+	clusterMap := j.term.Maps.GetMap()
+	j.Checkpointer.scheduleCheckpoint(clusterMap)
+	j.Reclaimer.scheduleFree(clusterMap)
+	j.compactor.scheduleCompaction(clusterMap)
 }
 
 func (j *Set) scheduleCatalogSweep(clusterMap *clustermap.Map) {

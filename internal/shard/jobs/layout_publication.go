@@ -38,7 +38,7 @@ func (e *environment) publishLayouts(ids []chunkstore.SegmentID) error {
 	byShard, isSplitting := map[clustermap.ShardID][]chunkstore.SegmentID{}, false
 	e.runner.lockShared()
 	for _, id := range ids {
-		_, isPinned := e.locks.pinned[id]
+		_, isPinned := e.retention.pinned[id]
 		isSplitting = isSplitting || isPinned || e.state.GetRangeState().Phase != state.PhaseActive
 		if holder := e.state.FindSegment(id); holder != nil {
 			for _, reference := range holder.References {

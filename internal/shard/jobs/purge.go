@@ -26,14 +26,18 @@ const (
 	purgeRetention = time.Minute
 	// purgeFreeTimeout bounds the wait for the shards that refer to a segment.
 	purgeFreeTimeout = time.Minute
+	// purgeSpaceTimeout bounds the wait for the space to rewrite one segment.
+	purgeSpaceTimeout = 20 * time.Second
 )
 
 // Purger runs the purges of one term. A new leader starts a purge again when its sender asks.
 type Purger struct {
 	*environment
-	reclaimer *Reclaimer
-	splitter  *Splitter
-	requests  map[protocol.RequestID]*purgeProgress
+	reclaimer    *Reclaimer
+	checkpointer *Checkpointer
+	sealer       *Sealer
+	splitter     *Splitter
+	requests     map[protocol.RequestID]*purgeProgress
 }
 
 type purgeProgress struct {
@@ -113,15 +117,14 @@ func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRe
 
 // runPurge returns the nodes that may still hold purged bytes, pending included. It sets counts.
 func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pending []clustermap.NodeID) ([]clustermap.NodeID, error) {
-	if !p.term.Maps.GetMap().IsRecoveryReported(p.term.ID, p.term.Number) {
+	if p.retention.areFreesSuspended(p.term.Maps.GetMap()) {
 		return nil, errors.New("its unreferenced chunks are kept until `stripeseal recover --yes` succeeds")
 	}
 	// An orphan with purged bytes is kept until then, and may become a segment.
 	if err := p.waitForAdoption(); err != nil {
 		return nil, err
 	}
-	// A planning job hands its tiles to seal jobs, which the second wait covers.
-	if err := errors.Join(p.runner.waitForEarlierJobs(), p.runner.waitForEarlierJobs()); err != nil {
+	if err := errors.Join(p.runner.waitForEarlierJobs(), p.sealer.waitForPlannedSeals()); err != nil {
 		return nil, err
 	}
 	if err := p.purgePayloads(target, counts); err != nil {
@@ -138,7 +141,7 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pend
 	if err := p.purgeSlideRecords(target); err != nil {
 		return nil, fmt.Errorf("purge the slide records: %w", err)
 	}
-	deadParts, err := p.Checkpointer.purgeCheckpoint(target)
+	deadParts, err := p.checkpointer.purgeCheckpoint(target)
 	if err == nil {
 		err = p.waitForFree(deadParts)
 	}
@@ -202,35 +205,47 @@ func (p *Purger) purgeSegments(target purgeTarget, counts *protocol.PurgeCounts)
 	p.state.RUnlock()
 	var evacuated []chunkstore.SegmentID
 	for _, candidate := range candidates {
-		var records []state.SegmentRecord
-		isShared := false
-		err := p.runner.waitUntil(func() bool {
-			if !p.locks.isIdle(candidate) {
-				return false
+		isEvacuated, err := p.purgeSegment(candidate, target, p.relocator)
+		// On full disks, each segment waits for the space of the previous ones. The rewrite of a shared segment frees
+		// nothing until the other shards follow, so it must not take the last reserve.
+		writer := &relocator{environment: p.environment, usesReserve: !candidate.IsShared()}
+		for deadline := p.term.Now() + purgeSpaceTimeout; errors.Is(err, chunkstore.ErrFull) && p.term.Now() < deadline; {
+			if err = errors.Join(p.waitForFree(slices.Clone(evacuated)), p.term.Sleep(jobRetryDelay)); err == nil {
+				isEvacuated, err = p.purgeSegment(candidate, target, writer)
 			}
-			records = []state.SegmentRecord{candidate.SegmentRecord}
-			if current := p.state.FindSegment(candidate.Layout.ID); current != nil {
-				records[0], isShared = current.SegmentRecord, current.IsShared()
-			}
-			p.locks.lockSegments(records)
-			return true
-		})
-		if err != nil {
-			return err
 		}
-		isEvacuated, err := p.evacuateSegment(records[0], target, isShared)
-		p.runner.lock()
-		p.locks.unlockSegments(records)
-		p.runner.unlock()
 		if err != nil {
 			return err
 		}
 		if isEvacuated {
-			evacuated = append(evacuated, records[0].Layout.ID)
+			evacuated = append(evacuated, candidate.Layout.ID)
 		}
 	}
 	counts.SegmentCount = len(evacuated)
 	return p.waitForFree(evacuated)
+}
+
+// purgeSegment calls evacuateSegment with the lock of candidate.
+func (p *Purger) purgeSegment(candidate *state.Segment, target purgeTarget, writer *relocator) (bool, error) {
+	records, isShared := []state.SegmentRecord{candidate.SegmentRecord}, false
+	err := p.runner.waitUntil(func() bool {
+		if !p.locks.isIdle(candidate) {
+			return false
+		}
+		if current := p.state.FindSegment(candidate.Layout.ID); current != nil {
+			records[0], isShared = current.SegmentRecord, current.IsShared()
+		}
+		p.locks.lockSegments(records)
+		return true
+	})
+	if err != nil {
+		return false, err
+	}
+	isEvacuated, err := p.evacuateSegment(records[0], target, isShared, writer)
+	p.runner.lock()
+	defer p.runner.unlock()
+	p.locks.unlockSegments(records)
+	return isEvacuated, err
 }
 
 // waitForFree waits until each segment is removed, or redacted and freed on all nodes that are up. An earlier
@@ -252,7 +267,7 @@ func (p *Purger) waitForFree(ids []chunkstore.SegmentID) error {
 
 // evacuateSegment rewrites a reserved segment if it has a dead tile of target, and reports whether
 // it must be removed. Every holder of a shared segment does so if it has any tile of target.
-func (p *Purger) evacuateSegment(record state.SegmentRecord, target purgeTarget, isShared bool) (bool, error) {
+func (p *Purger) evacuateSegment(record state.SegmentRecord, target purgeTarget, isShared bool, writer *relocator) (bool, error) {
 	if p.relocator.getLiveBytes(record.Layout) == 0 && !isShared {
 		return true, nil
 	}
@@ -260,7 +275,7 @@ func (p *Purger) evacuateSegment(record state.SegmentRecord, target purgeTarget,
 	if err != nil || !isAffected {
 		return false, err
 	}
-	return true, p.relocator.rewriteSegments([]state.SegmentRecord{record}, device.CausePurge)
+	return true, writer.rewriteSegments([]state.SegmentRecord{record}, device.CausePurge)
 }
 
 func (p *Purger) hasDeadMatch(layout *segment.Layout, target purgeTarget, isShared bool) (bool, error) {

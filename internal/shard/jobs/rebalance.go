@@ -37,8 +37,9 @@ const (
 // leader finds the remaining work in the layouts. See journal/decisions/rebalance.md.
 type Rebalancer struct {
 	*environment
-	repairer *repairer
-	sealer   *Sealer
+	checkpointer *Checkpointer
+	repairer     *repairer
+	sealer       *Sealer
 	// mode is what steps were planned for, if isPlanned.
 	mode      clustermap.Rebalance
 	isPlanned bool
@@ -89,8 +90,7 @@ func (r *Rebalancer) scheduleRebalance(clusterMap *clustermap.Map) {
 	if mode != r.mode || mode.IsLeveling && len(r.steps) == 0 && r.term.Now() >= r.plannedAt+levelingPlanInterval {
 		r.mode, r.isPlanned, r.steps = mode, false, nil
 	}
-	// Until a recovery is reported, the shard may not know all the others that read its chunks.
-	if !mode.IsRequested && !mode.IsLeveling || !r.runner.canStart(jobRebalance) || !clusterMap.MayFreeOrphan(r.term.ID, 0, r.term.Number) {
+	if !mode.IsRequested && !mode.IsLeveling || !r.runner.canStart(jobRebalance) || r.retention.areFreesSuspended(clusterMap) {
 		return
 	}
 	var goal *clustermap.RebalanceGoal
@@ -178,7 +178,7 @@ func (r *Rebalancer) startSteps(clusterMap *clustermap.Map, goal *clustermap.Reb
 	holders := r.selectBatch(clusterMap)
 	cost := sumEstimates(r.steps[:len(holders)]).WrittenBytes
 	// Leveling that lets a full cluster take writes again is paid like a request.
-	isBudgeted := goal == nil && !errors.Is(r.sealer.getSealError(), chunkstore.ErrFull)
+	isBudgeted := goal == nil && !errors.Is(r.runner.getSealError(), chunkstore.ErrFull)
 	if len(holders) == 0 || isBudgeted && !r.isFunded(cost) {
 		return
 	}
@@ -232,7 +232,7 @@ func (r *Rebalancer) rebalanceSegments(holders []*state.Segment, goal *clusterma
 	isPart := func(record state.SegmentRecord) bool { return checkpoint.IsPart(record.Layout.ID) }
 	if slices.ContainsFunc(rewritten, isPart) {
 		rewritten = slices.DeleteFunc(rewritten, isPart)
-		if err := r.Checkpointer.replaceCheckpoint(device.CauseRebalance); err != nil || len(rewritten) == 0 {
+		if err := r.checkpointer.replaceCheckpoint(device.CauseRebalance); err != nil || len(rewritten) == 0 {
 			return err
 		}
 	}

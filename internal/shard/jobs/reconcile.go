@@ -18,9 +18,30 @@ import (
 
 // AssertReferences tells the owners about every segment of theirs that this shard uses.
 func (r *Reclaimer) AssertReferences() error {
+	return r.assertReferences(func(chunkstore.SegmentID) bool { return true })
+}
+
+// CommitAttribution serves MethodAttribution. It passes asserted references on to the shards that hold those segments
+// for this one, so that one AssertReferences reaches the end of a chain of any length.
+func (j *Set) CommitAttribution(operation state.Operation) error {
+	err := j.runWithAdoptionLock(func() error { return j.term.Sequencer.Commit(operation) })
+	assertion, isAssertion := operation.(*state.AdoptOperation)
+	if err != nil || !isAssertion {
+		return err
+	}
+	isAsserted := map[chunkstore.SegmentID]bool{}
+	for _, reference := range assertion.References {
+		isAsserted[reference.Segment] = true
+	}
+	return j.Reclaimer.assertReferences(func(id chunkstore.SegmentID) bool { return isAsserted[id] })
+}
+
+func (r *Reclaimer) assertReferences(isSelected func(chunkstore.SegmentID) bool) error {
 	byOwner := map[clustermap.ShardID][]*state.Segment{}
 	r.state.RLock()
-	for _, borrowed := range r.state.SelectSegments(func(candidate *state.Segment) bool { return candidate.OwnerShard != 0 && candidate.IsReferenced() }) {
+	for _, borrowed := range r.state.SelectSegments(func(candidate *state.Segment) bool {
+		return candidate.OwnerShard != 0 && candidate.IsReferenced() && isSelected(candidate.Layout.ID)
+	}) {
 		byOwner[borrowed.OwnerShard] = append(byOwner[borrowed.OwnerShard], borrowed)
 	}
 	r.state.RUnlock()

@@ -113,7 +113,7 @@ func (r *Reclaimer) scheduleReferenceGrowth(clusterMap *clustermap.Map) {
 	}
 	emptied := r.state.SelectSegments(func(candidate *state.Segment) bool {
 		return len(candidate.References) > 0 && candidate.LiveBytes == 0 && candidate.AttributedBytes > 0 && !r.locks.isFilling(candidate) &&
-			!r.isKeptForAdoption(candidate.Layout.ID, clusterMap)
+			r.retention.mayFreeUnreferencedChunks(candidate.Layout.ID, clusterMap)
 	})
 	if len(emptied) == 0 {
 		return

@@ -91,6 +91,9 @@ func (s stripeLimits) getCapacity() int { return segment.GetStripeCapacity(s.geo
 func (s stripeLimits) getMinBytes() int { return segment.GetMinStripeBytes(s.geometry, s.maxChunkSize) }
 
 func (r *relocator) chooseStripeLimits(cause device.Cause) (stripeLimits, error) {
+	if r.usesReserve {
+		cause = stripe.ReservedWriteCause
+	}
 	geometry, err := r.term.Stripes.ChooseGeometry(cause)
 	return newStripeLimits(geometry, r.term.Maps.GetMap()), err
 }

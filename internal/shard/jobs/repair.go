@@ -9,7 +9,6 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/storage/chunkstore"
@@ -47,7 +46,7 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 	var repairs []repairTask
 	var referenced []*state.Segment
 	needsWork := func(candidate *state.Segment) (isNeeded bool) {
-		if r.Checkpointer.needsRedundancy(candidate) {
+		if r.retention.needsRedundancy(candidate) {
 			r.chunks.visitChunks(candidate.Layout, clusterMap, func(_ int, health chunkHealth) {
 				isNeeded = isNeeded || (health != chunkPresent && (health != chunkOffline || candidate.OwnerShard != 0))
 			})
@@ -85,11 +84,12 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 			continue
 		}
 		if len(found.positions) > holder.Layout.ParityCount && checkpoint.IsPart(holder.Layout.ID) {
-			r.Checkpointer.requestBase(holder.Layout.ID)
+			r.requestBase(holder.Layout.ID)
 		} else if len(lostPositions) > holder.Layout.ParityCount && holder.IsReferenced() {
 			r.scheduleSalvage(holder, lostPositions)
 		}
 	}
+	r.chunks.mayNeedRepair = len(repairs) > 0 || len(unverified) > 0
 	r.scheduleLayoutRefresh(referenced)
 	if len(unverified) > 0 && r.runner.canStart(jobPresenceQuery) {
 		r.runner.start(task{kind: jobPresenceQuery, run: func() error {
@@ -158,17 +158,9 @@ func (r *repairer) repairSegment(record state.SegmentRecord, found repairTask) e
 // without a chunk of it counts only in a nearly full cluster, which has no space for narrower stripes.
 func (r *repairer) isWiderThanCluster(layout *segment.Layout) bool {
 	nodes := r.term.Maps.GetMap().Nodes
-	var fullSpares []clustermap.NodeID
-	if clustermap.GetFillPercent(nodes) < compaction.PressureFillPercent {
-		hasFileSystemSpace := !areSealsBlockedByFileSystems(nodes)
-		for index := range nodes {
-			node := &nodes[index]
-			isFull := node.FillPercent >= chunkstore.FullPercent || node.IsFileSystemFull && hasFileSystemSpace
-			if isFull && !slices.ContainsFunc(layout.Chunks, func(chunk segment.Chunk) bool { return chunk.Node == node.ID }) {
-				fullSpares = append(fullSpares, node.ID)
-			}
-		}
-	}
+	fullSpares := slices.DeleteFunc(listFullNodes(nodes), func(id clustermap.NodeID) bool {
+		return slices.ContainsFunc(layout.Chunks, func(chunk segment.Chunk) bool { return chunk.Node == id })
+	})
 	return clustermap.CountStorageNodes(nodes, fullSpares...) < layout.GetWidth()
 }
 

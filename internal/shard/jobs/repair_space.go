@@ -6,7 +6,6 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/segment"
 	"stripeseal/internal/storage/stripe"
 )
@@ -14,11 +13,15 @@ import (
 // New stripes prefer an empty replacement disk, and in a full cluster they can take the space that its lost chunks
 // need. The nodes that still have space may all be in those stripes. Chunks of other stripes then move to them.
 
-// startMoveForRepair moves one chunk off a full node on which a repair waits for space. It reports whether it
+// startMoveForRepair moves one chunk off a full node on which a repair may wait for space. It reports whether it
 // has started a task. The caller holds the runner's lock.
 func (r *Rebalancer) startMoveForRepair(clusterMap *clustermap.Map) bool {
-	if !errors.Is(r.runner.getLastError(jobRepair), stripe.ErrTooFewNodes) || r.term.Now() < r.nextRepairMoveAt || !slices.ContainsFunc(clusterMap.Nodes, isInReserve) ||
-		!r.runner.canStart(jobRebalance) || !clusterMap.MayFreeOrphan(r.term.ID, 0, r.term.Number) {
+	// The repair that waits may be that of another shard, which has no chunk to move.
+	isRepairWaiting := errors.Is(r.runner.getLastError(jobRepair), stripe.ErrTooFewNodes)
+	isDue := slices.ContainsFunc(clusterMap.Nodes, isFullForRepair) ||
+		isRepairWaiting && slices.ContainsFunc(clusterMap.Nodes, isInReserve)
+	if !isDue || r.term.Now() < r.nextRepairMoveAt || !r.runner.canStart(jobRebalance) ||
+		r.retention.areFreesSuspended(clusterMap) {
 		return false
 	}
 	holder, move := r.findMoveForRepair(clusterMap)
@@ -36,6 +39,9 @@ func (r *Rebalancer) startMoveForRepair(clusterMap *clustermap.Map) bool {
 func (r *Rebalancer) findMoveForRepair(clusterMap *clustermap.Map) (*state.Segment, stripe.ChunkMove) {
 	holders := r.state.SelectSegments(func(holder *state.Segment) bool { return holder.OwnerShard == 0 && holder.IsReferenced() })
 	needsSpace := map[clustermap.NodeID]bool{}
+	for _, node := range clusterMap.Nodes {
+		needsSpace[node.ID] = isFullForRepair(node)
+	}
 	for _, holder := range holders {
 		r.chunks.visitChunks(holder.Layout, clusterMap, func(position int, health chunkHealth) {
 			node := clusterMap.GetNode(holder.Layout.Chunks[position].Node)
@@ -60,14 +66,6 @@ func (r *Rebalancer) findMoveForRepair(clusterMap *clustermap.Map) (*state.Segme
 	return nil, stripe.ChunkMove{}
 }
 
-func isInReserve(node clustermap.Node) bool {
-	return isChunkDestination(&node) && node.FillPercent > chunkstore.FullPercent
-}
-
-func isChunkDestination(node *clustermap.Node) bool {
-	return node.State == clustermap.NodeUp && !node.IsDraining && !node.IsRebuilding && node.CanStoreChunks()
-}
-
 // findSpareNode returns a move of the chunk at position to a node with space. It keeps the stripe's tolerance of a rack's loss.
 // random selects among the eligible nodes, so that one that refuses chunks does not fail every attempt.
 func (p rebalancePlanner) findSpareNode(layout *segment.Layout, position int, random uint64) (_ stripe.ChunkMove, isFound bool) {
@@ -75,7 +73,7 @@ func (p rebalancePlanner) findSpareNode(layout *segment.Layout, position int, ra
 	for index := range p.clusterMap.Nodes {
 		node := &p.clusterMap.Nodes[index]
 		move := stripe.ChunkMove{Position: position, Node: node.ID}
-		if isChunkDestination(node) && node.FillPercent <= chunkstore.FullPercent &&
+		if isChunkDestination(node) && !isInReserve(*node) &&
 			!slices.ContainsFunc(layout.Chunks, func(chunk segment.Chunk) bool { return chunk.Node == node.ID }) &&
 			(p.survivesRackLoss(layout, []stripe.ChunkMove{move}) || !p.survivesRackLoss(layout, nil)) {
 			moves = append(moves, move)

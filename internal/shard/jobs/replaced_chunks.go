@@ -29,8 +29,7 @@ func (r *repairer) freeReplacedChunks(id chunkstore.SegmentID, replaced chunksBy
 		node := clusterMap.GetNode(nodeID)
 		isAnyNodeUp = isAnyNodeUp || node != nil && node.State == clustermap.NodeUp
 	}
-	// Until a recovery is reported, the shard may not know all the others that read its chunks.
-	if isAnyNodeUp && clusterMap.MayFreeOrphan(r.term.ID, 0, r.term.Number) && r.publishLayouts([]chunkstore.SegmentID{id}) == nil {
+	if isAnyNodeUp && !r.retention.areFreesSuspended(clusterMap) && r.publishLayouts([]chunkstore.SegmentID{id}) == nil {
 		r.chunks.freeChunks(replaced)
 	}
 }
@@ -58,7 +57,7 @@ func (r *Reclaimer) resolveReplacedChunks(query *OrphanQuery, verdicts chunkVerd
 		}
 		verdicts[index] = chunkUndecided
 		switch replaced := (locatedChunk{query.node, id}); {
-		case isIntact[successors[index]] && r.mayFreeOrphan(id, clusterMap):
+		case isIntact[successors[index]] && r.retention.mayFreeUnreferencedChunks(id.Segment, clusterMap):
 			freeableIndexes, segmentIDs = append(freeableIndexes, index), append(segmentIDs, id.Segment)
 		case !isIntact[successors[index]] && isIntact[replaced]:
 			r.chunks.recordUnreferencedCopy(replaced)

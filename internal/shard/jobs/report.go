@@ -180,9 +180,9 @@ func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, cluster
 			report.OverdueReclaimBytes += deadBytes
 		}
 	}
-	if !j.Checkpointer.needsRedundancy(counted) {
+	if !j.retention.needsRedundancy(counted) {
 		// A checkpoint or a split may still need a segment without live tiles.
-		if !j.locks.isFreeable(counted) {
+		if j.retention.isNeeded(counted) {
 			for _, chunk := range layout.Chunks {
 				report.countDrainingChunk(clusterMap.GetNode(chunk.Node))
 			}

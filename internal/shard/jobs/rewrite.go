@@ -20,7 +20,7 @@ func (r *relocator) rewriteSegments(records []state.SegmentRecord, cause device.
 	for _, record := range records {
 		if checkpoint.IsPart(record.Layout.ID) {
 			r.runner.lock()
-			r.Checkpointer.requestBase(record.Layout.ID)
+			r.requestBase(record.Layout.ID)
 			r.runner.unlock()
 			return fmt.Errorf("segment %v waits for a new checkpoint", record.Layout.ID)
 		}

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -34,6 +35,7 @@ const (
 	jobKeyFilter
 	jobLossMarking
 	jobCheckpoint
+	jobCheckpointSizing
 	jobRebalance
 	jobSharedCompaction
 	jobAdoption
@@ -69,6 +71,7 @@ var jobRules = [jobKindCount]struct {
 	jobLossMarking:  {"loss marking", 1, nil},
 	jobCheckpoint:   {"checkpoint", 1, nil},
 
+	jobCheckpointSizing: {"checkpoint sizing", 1, nil},
 	jobSharedCompaction: {"shared compaction", 1, nil},
 	jobAdoption:         {"adoption", 1, nil},
 	// A child takes over the partitions and tombstones, and a step would write a purged name to the journal again.
@@ -141,6 +144,11 @@ func (r *runner) postpone(kind jobKind, delay time.Duration) {
 }
 
 func (r *runner) getLastError(kind jobKind) error { return r.kinds[kind].lastError }
+
+// getSealError returns the error of the last plan or seal.
+func (r *runner) getSealError() error {
+	return cmp.Or(r.getLastError(jobSealPlan), r.getLastError(jobSeal))
+}
 
 func (r *runner) clearLastError(kind jobKind) { r.kinds[kind].lastError = nil }
 

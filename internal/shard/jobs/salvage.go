@@ -1,14 +1,12 @@
 package jobs
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 )
 
@@ -36,12 +34,7 @@ func (r *repairer) scheduleSalvage(holder *state.Segment, lostPositions []int) {
 		if err != nil || hasLostTile {
 			return err
 		}
-		err = r.relocator.rewriteTiles([]segmentTiles{{records[0].Layout, tiles}}, device.CauseRepair)
-		if errors.Is(err, chunkstore.ErrFull) {
-			// The tiles have been read, and have no redundancy in the broken segment.
-			return r.relocator.restageTiles(tiles, device.CauseRepair)
-		}
-		return err
+		return r.relocator.rewriteTiles([]segmentTiles{{records[0].Layout, tiles}}, device.CauseRepair)
 	}, finish: func(error) {
 		if hasLostTile {
 			r.chunks.unsalvageableBytes[id] = liveBytes

@@ -8,7 +8,6 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/replication"
-	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/segment"
@@ -60,7 +59,7 @@ type Sealer struct {
 func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure bool) {
 	const pressureDivisor = 4
 	geometry, err := s.term.Stripes.ChooseGeometry(device.CauseSeal)
-	s.isBacklogBlocked = isUnderPressure && (err != nil || errors.Is(s.getSealError(), stripe.ErrTooFewNodes))
+	s.isBacklogBlocked = isUnderPressure && (err != nil || errors.Is(s.runner.getSealError(), stripe.ErrTooFewNodes))
 	s.updateStagingLimit(errors.Is(err, stripe.ErrTooFewNodes) && !errors.Is(err, chunkstore.ErrFull))
 	if err != nil {
 		geometry, _ = segment.ChooseGeometry(len(clusterMap.Nodes), len(clusterMap.Nodes))
@@ -208,14 +207,19 @@ func (s *Sealer) startSeals(stripes [][]*liveTile, added sealSelections, limits 
 	startJobs(0)
 }
 
+// waitForPlannedSeals waits out the seals whose tiles are selected now, also those that have not started.
+func (s *Sealer) waitForPlannedSeals() error {
+	s.runner.lockShared()
+	planned := slices.Clone(s.selections)
+	s.runner.unlockShared()
+	isPlanned := func(selection *sealSelection) bool { return slices.Contains(planned, selection) }
+	return s.runner.waitUntil(func() bool { return !slices.ContainsFunc(s.selections, isPlanned) })
+}
+
 // notifyProgress wakes the puts that wait for staging capacity. The caller holds the runner's lock.
 func (s *Sealer) notifyProgress() {
 	s.progress.Set()
 	s.progress = &sched.Event{}
-}
-
-func isNearlyFull(node clustermap.Node) bool {
-	return node.State == clustermap.NodeUp && node.FillPercent >= compaction.PressureFillPercent
 }
 
 // packDueStripes adapts the window to tiles, and packs them if they still exceed it. It seals a

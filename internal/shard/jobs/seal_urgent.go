@@ -33,7 +33,7 @@ type urgentSeals struct {
 // scheduleUrgentSeal seals the urgent tiles that no checkpoint has waited for. The caller holds the runner's lock.
 func (s *Sealer) scheduleUrgentSeal() {
 	interval := urgentSealInterval
-	if s.state.GetCheckpointStatus().UrgentIndex > s.locks.checkpointedIndex {
+	if s.state.GetCheckpointStatus().UrgentIndex > s.retention.getCheckpointedIndex() {
 		interval = maxUrgentSealInterval
 	}
 	if now := s.term.Now(); s.urgent.waitingSince == 0 || !s.state.HasUrgentKeys() {

@@ -10,20 +10,14 @@ import (
 type segmentLocks struct {
 	// locked is the segments that a task is compacting, repairing, purging or freeing.
 	locked map[chunkstore.SegmentID]struct{}
-	// pinned is the segments that a split has sent to a child. They are not freed.
-	pinned map[chunkstore.SegmentID]struct{}
 	// openWrites is the stripe writes whose chunks may still become referenced, with the cluster map of their start.
 	openWrites        map[chunkstore.WriteID]*clustermap.Map
 	lastWriteSequence uint64
-	// checkpointedIndex is the log index through which no checkpoint needs the segments that tiles have left.
-	checkpointedIndex uint64
-	// released is the segments that tiles have left after checkpointedIndex, but that no checkpoint needs.
-	released map[chunkstore.SegmentID]struct{}
 }
 
 func newSegmentLocks() *segmentLocks {
 	return &segmentLocks{
-		locked: map[chunkstore.SegmentID]struct{}{}, pinned: map[chunkstore.SegmentID]struct{}{}, released: map[chunkstore.SegmentID]struct{}{},
+		locked:     map[chunkstore.SegmentID]struct{}{},
 		openWrites: map[chunkstore.WriteID]*clustermap.Map{},
 	}
 }
@@ -42,18 +36,6 @@ func (s *segmentLocks) isFilling(candidate *state.Segment) bool {
 func (s *segmentLocks) isOpen(write chunkstore.WriteID) bool {
 	_, isOpen := s.openWrites[write]
 	return isOpen
-}
-
-// isFreeable reports that no shard or checkpoint refers to the segment, or ever will.
-func (s *segmentLocks) isFreeable(candidate *state.Segment) bool {
-	_, isPinned := s.pinned[candidate.Layout.ID]
-	return !isPinned && !candidate.IsReferenced() && !s.isFilling(candidate) && !s.isKeptForCheckpoint(candidate)
-}
-
-// isKeptForCheckpoint reports that the last checkpoint may place tiles in the segment that have left it.
-func (s *segmentLocks) isKeptForCheckpoint(candidate *state.Segment) bool {
-	_, isReleased := s.released[candidate.Layout.ID]
-	return candidate.VacatedIndex > s.checkpointedIndex && !isReleased
 }
 
 func (s *segmentLocks) lockSegments(records []state.SegmentRecord) {

@@ -123,6 +123,7 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	if s.node.splits == nil || !s.runner.canStart(jobSplit) {
 		return
 	}
+	isOversize := float64(recordCount) > float64(s.node.splitTileCount)*s.load.crowding
 	var work func() error
 	switch {
 	case s.CheckRange(clusterMap, s.state.GetRange()) != nil:
@@ -130,7 +131,7 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	case s.state.GetRangeState().Phase == state.PhaseHandingOff:
 		work = s.resumeSplit
 	case slices.ContainsFunc(clusterMap.PendingShards, s.isOwnChild):
-		if s.isAdoptionPending(clusterMap) {
+		if s.adoption.isPending(clusterMap) {
 			return // A child does not search the orphans of its parent.
 		}
 		s.copy = s.newSplitCopy(s.listChildren(clusterMap))
@@ -140,9 +141,11 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 		work = func() error { return s.node.splits.PublishShards(s.listChildren(clusterMap)[0].ID) }
 	case s.sealer.isBacklogBlocked:
 		return // The journals may have no space for a copy of the staged tiles.
+	case (len(hotKeys) > 0 || isOversize) && !s.capacity.admitsSeals():
+		return // No space is reserved for the checkpoints of more shards.
 	case len(hotKeys) > 0:
 		work = func() error { return s.reserveChildren(hotKeys...) }
-	case float64(recordCount) > float64(s.node.splitTileCount)*s.load.crowding:
+	case isOversize:
 		work = func() (err error) {
 			// An unfinished sweep has counted only the first catalog records.
 			if recordCount > tileCount {
@@ -161,7 +164,7 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	}
 	s.runner.start(task{kind: jobSplit, run: work, finish: func(error) {
 		s.copy = nil
-		clear(s.locks.pinned)
+		clear(s.retention.pinned)
 		s.sealer.notifyProgress()
 	}})
 }

@@ -148,7 +148,7 @@ func (s *childCopy) buildImport(exported tileindex.Export) (*state.ImportOperati
 			s.parent.changedKeys[record.Key] = struct{}{}
 			continue
 		case record.Entry.Location.IsSealed() && !isSent:
-			s.locks.pinned[id], s.sentSegments[id] = struct{}{}, struct{}{}
+			s.retention.pinned[id], s.sentSegments[id] = struct{}{}, struct{}{}
 			imported.Segments = append(imported.Segments, holder.SegmentRecord)
 		}
 		imported.Records = append(imported.Records, record)

@@ -34,18 +34,13 @@ func (s *Sealer) WaitForStagingCapacity(deadline time.Duration) error {
 
 // isFull reports whether puts are refused for lack of capacity. The caller holds the runner's lock.
 func (s *Sealer) isFull() bool {
-	return s.state.GetTotals().StagedBytes >= min(s.threshold, s.stripeCapacity) && errors.Is(s.getSealError(), chunkstore.ErrFull)
-}
-
-// getSealError returns the error of the last plan or seal. The caller holds the runner's lock.
-func (s *Sealer) getSealError() error {
-	return cmp.Or(s.runner.getLastError(jobSealPlan), s.runner.getLastError(jobSeal))
+	return s.state.GetTotals().StagedBytes >= min(s.threshold, s.stripeCapacity) && errors.Is(s.runner.getSealError(), chunkstore.ErrFull)
 }
 
 // ExplainFullStaging returns the refusal for a put that staging has no space for.
 func (s *Sealer) ExplainFullStaging() error {
 	s.runner.lockShared()
-	err := s.getSealError()
+	err := s.runner.getSealError()
 	s.runner.unlockShared()
 	if err == nil {
 		// Other shards may have filled the journals, before this one has tried a seal.
@@ -98,7 +93,7 @@ func (s *Sealer) FindRefusal() error {
 	refusal := s.term.Replica.GetStatus().Refusal
 	s.runner.lockShared()
 	defer s.runner.unlockShared()
-	sealErr := s.getSealError()
+	sealErr := s.runner.getSealError()
 	if !s.hasStagingCapacity() || s.isFull() {
 		return cmp.Or(sealErr, errStagingLimit)
 	}

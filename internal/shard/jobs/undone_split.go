@@ -102,7 +102,7 @@ func (j *Set) copyFromShard(finder checkpoint.Finder, shard clustermap.ShardID, 
 func (j *Set) IsSearchingOrphans(clusterMap *clustermap.Map) bool {
 	j.runner.lockShared()
 	defer j.runner.unlockShared()
-	return j.isAdoptionPending(clusterMap)
+	return j.adoption.isPending(clusterMap)
 }
 
 // AreSearchesFinished reports whether the leader of every shard confirms that it searches no orphans. A shard that still

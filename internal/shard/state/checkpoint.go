@@ -62,20 +62,21 @@ type trackingBatch struct {
 	hasDeletedSpan bool
 }
 
-func (b *trackingBatch) addKey(key []byte) {
+func (b *trackingBatch) addKey(key, value []byte) {
 	// Every run has the totals.
 	if key = key[codec.RecordKeyPrefixLength-1:]; key[0] != codec.TotalsRecordKind && IsCheckpointed(key) {
 		b.keys.Add(key)
+		b.keys.AddValueSize(len(value))
 	}
 }
 
 func (b *trackingBatch) Set(key, value []byte) {
-	b.addKey(key)
+	b.addKey(key, value)
 	b.Batch.Set(key, value)
 }
 
 func (b *trackingBatch) Delete(key []byte) {
-	b.addKey(key)
+	b.addKey(key, nil)
 	b.Batch.Delete(key)
 }
 
@@ -126,8 +127,9 @@ func (c *applyContext) noteOperation(applied Operation) {
 			c.markVacated(o.Moves[index].Source.Segment)
 		}
 	case *SplitOperation:
-		// The tiles of a child are also in a checkpoint from before the split.
-		if manifest := c.checkpoints.Manifest; manifest.HasRecords() && manifest.Keys != c.rangeState.Load().Keys {
+		// Until the next checkpoint, a recovery may continue from before the split, and use the tiles of a child.
+		manifest := c.checkpoints.Manifest
+		if manifest.HasRecords() && manifest.Keys != c.rangeState.Load().Keys || !manifest.HasRecords() && len(o.References) > 0 {
 			isUrgent = true
 			for _, reference := range o.References {
 				c.markVacated(reference.Segment)
@@ -208,6 +210,10 @@ func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
 	s.CheckpointStatus = CheckpointStatus{Activity: checkpoint.Activity{ChangeIndex: appliedIndex}}
 	if m.totals.TileCount > int64(m.totals.StagedCount) {
 		s.UrgentIndex = appliedIndex
+	}
+	if len(m.segments) > 0 {
+		// No activity is stored before the first checkpoint, so any entry may have moved tiles.
+		s.UrgentIndex, s.VacatedIndex = appliedIndex, appliedIndex
 	}
 	iterator, err := m.store.NewIterator(codec.GetShardSpan(m.id))
 	if err != nil {

@@ -18,9 +18,10 @@ const (
 type KeyLog struct {
 	mutex sync.Mutex
 	// The log has every change after floor.
-	floor  uint64
-	blocks []keyLogBlock
-	size   int
+	floor        uint64
+	blocks       []keyLogBlock
+	size         int
+	changedBytes int64
 }
 
 // keyLogBlock is whole groups: the first and the last log index, and the length-prefixed keys.
@@ -30,13 +31,19 @@ type keyLogBlock struct {
 }
 
 // KeyGroup collects the keys that one batch changes. The zero value is empty.
-type KeyGroup struct{ keys, previous []byte }
+type KeyGroup struct {
+	keys, previous []byte
+	valueBytes     int
+}
 
 // Add appends a key.
 func (g *KeyGroup) Add(key []byte) {
 	g.keys = wire.AppendKey(g.keys, g.previous, key)
 	g.previous = append(g.previous[:0], key...)
 }
+
+// AddValueSize counts the new value of a key for KeyLog.GetChangedBytes.
+func (g *KeyGroup) AddValueSize(size int) { g.valueBytes += size }
 
 // IsEmpty reports that no key was added since the last KeyLog.Append.
 func (g *KeyGroup) IsEmpty() bool { return len(g.keys) == 0 }
@@ -61,7 +68,8 @@ func (l *KeyLog) Append(firstIndex, lastIndex uint64, group *KeyGroup, maxSize i
 	last.groups = wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(last.groups, firstIndex), lastIndex-firstIndex), group.keys)
 	last.lastIndex = lastIndex
 	l.size += len(last.groups)
-	group.keys, group.previous = group.keys[:0], group.previous[:0]
+	l.changedBytes += int64(len(group.keys) + group.valueBytes)
+	group.keys, group.previous, group.valueBytes = group.keys[:0], group.previous[:0], 0
 	for l.size > maxSize {
 		l.dropOldest()
 	}
@@ -87,6 +95,13 @@ func (l *KeyLog) GetSize() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.size
+}
+
+// GetChangedBytes returns the size of all keys and values that were ever appended. It never decreases.
+func (l *KeyLog) GetChangedBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.changedBytes
 }
 
 // ListKeys returns the keys that have changed after a checkpoint, in any order and with repeats, or false if

@@ -20,7 +20,7 @@ const MinPartWidth = clustermap.QuorumSize + 1
 const (
 	formatVersion = 1
 
-	partFlag, headFlag               = 1 << 62, 1 << 61
+	partFlag, headFlag               = chunkstore.CheckpointPartFlag, 1 << 61
 	dataCountShift, parityCountShift = 48, 40
 	numberMask                       = 1<<parityCountShift - 1
 	// wideFlag marks a head whose writer observes MinPartWidth. Earlier releases neither set nor read it.
@@ -56,7 +56,7 @@ func MarkWideHead(id chunkstore.SegmentID) chunkstore.SegmentID {
 }
 
 // IsPart reports whether a segment is a part of a checkpoint. No index entry refers to such a segment.
-func IsPart(id chunkstore.SegmentID) bool { return id.Sequence&partFlag != 0 }
+func IsPart(id chunkstore.SegmentID) bool { return id.IsCheckpointPart() }
 
 // GetPartID returns the part that a segment holds.
 func GetPartID(id chunkstore.SegmentID) PartID {

@@ -127,7 +127,11 @@ func (p *Pacer) GetLag() (lag time.Duration) {
 	return lag
 }
 
-func (m *Manifest) countRecords() (recordCount int64) {
+// CountRecords returns the number of records in all runs. m may be nil.
+func (m *Manifest) CountRecords() (recordCount int64) {
+	if m == nil {
+		return 0
+	}
 	for _, run := range m.Runs {
 		recordCount += run.RecordCount
 	}
@@ -137,7 +141,7 @@ func (m *Manifest) countRecords() (recordCount int64) {
 // EstimateBaseSize returns the allowance from which a base of tileCount tiles replaces a chain of chainBytes: twice its
 // share of the records, and at most two thirds.
 func (m *Manifest) EstimateBaseSize(tileCount, chainBytes int64) int64 {
-	share := float64(tileCount+m.OtherRecordCount) / float64(max(m.countRecords(), 1))
+	share := float64(tileCount+m.OtherRecordCount) / float64(max(m.CountRecords(), 1))
 	return int64(2 * min(share, 1.0/garbageFactor) * float64(chainBytes))
 }
 
@@ -147,7 +151,7 @@ func (m *Manifest) IsBaseDue(tileCount int64) bool {
 	if tileCount == 0 && m.HasRuns() && m.Runs[0].RecordCount > m.OtherRecordCount {
 		return true
 	}
-	return m.countRecords() > garbageFactor*(tileCount+m.OtherRecordCount)+minGarbageCount || len(m.Runs) >= maxRunCount || tileCount+m.OtherRecordCount <= smallBaseCount
+	return m.CountRecords() > garbageFactor*(tileCount+m.OtherRecordCount)+minGarbageCount || len(m.Runs) >= maxRunCount || tileCount+m.OtherRecordCount <= smallBaseCount
 }
 
 // PlanMerge returns the runs that the next one keeps and those that it replaces, and its tier.

@@ -46,7 +46,7 @@ type capacityTrial struct {
 // fill writes chunks of minBlockCount to maxBlockCount until a seal is refused, and returns the share
 // of the disk that their data takes.
 func (c *capacityTrial) fill(minBlockCount, maxBlockCount int) (percent int) {
-	for c.table.admits(device.CauseSeal) {
+	for c.table.admits(device.CauseSeal, 0) {
 		c.number++
 		id, length := makeID(c.number), (minBlockCount+c.random.IntN(maxBlockCount-minBlockCount+1))*device.BlockSize-HeaderSize
 		allocated, isFound := c.table.beginWrite(id, length, true)

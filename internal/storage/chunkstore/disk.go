@@ -29,9 +29,11 @@ type capacityDisk struct {
 	hungInspection *capacityDisk
 
 	// formatLock is shared by writes, and held alone by an upgrade.
-	formatLock                 *sched.Semaphore
-	commitLock, discardLock    *sched.Semaphore
-	eraseLock                  *sched.Semaphore
+	formatLock              *sched.Semaphore
+	commitLock, discardLock *sched.Semaphore
+	eraseLock               *sched.Semaphore
+	// isResidueSearched means that findResidueInFile has finished.
+	isResidueSearched          atomic.Bool
 	discardSignal, drainSignal sched.Signal
 	stopped, closed            sched.Event
 	readErrorCount             atomic.Int32

@@ -44,7 +44,7 @@ func (d *capacityDisk) beginWrite(header Header, cause device.Cause, usesReserve
 	if !d.isServing() || d.isDraining || d.table.index.find(header.ID) != nil {
 		return nil, false
 	}
-	if isAdmitted := d.table.admits(cause) || usesReserve && d.table.admitsToReserve(header.Length, cause); !isAdmitted {
+	if isAdmitted := d.admits(header.ID.GetReserveCause(cause)) || usesReserve && d.table.admitsToReserve(header.Length, cause); !isAdmitted {
 		// Freed units can join clean ones to form a slot.
 		return nil, d.table.version == unitVersion && d.table.freedBlockCount > 0
 	}
@@ -60,7 +60,10 @@ func (d *capacityDisk) beginWrite(header Header, cause device.Cause, usesReserve
 
 // writeChunk stores buffer, which has space for the header before the data.
 func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause, usesReserve bool) error {
-	if err := d.checkWriteError(d.useFiles(func() error { return d.checkFileSystemSpace(len(buffer), cause, usesReserve) })); err != nil {
+	checkSpace := func() error {
+		return d.checkFileSystemSpace(len(buffer), header.ID.GetReserveCause(cause), usesReserve)
+	}
+	if err := d.checkWriteError(d.useFiles(checkSpace)); err != nil {
 		return err
 	}
 	d.formatLock.Acquire(context.Background(), 1, sched.Forever)

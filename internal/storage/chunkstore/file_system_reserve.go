@@ -35,6 +35,11 @@ func (d *capacityDisk) checkFileSystemSpace(size int, cause device.Cause, usesRe
 	space, err := d.file.GetFileSystemSpace()
 	reserveSize := min(space.Total/fileSystemReserveDivisor, maxFileSystemReserveSize)
 	remainingSize := space.Free + d.getPreallocatedSize(space.FileAllocatedSize) - int64(size)
+	if level < ReserveAll {
+		d.mutex.Lock()
+		remainingSize -= int64(d.countUnusedQuotaBlocks()) * device.BlockSize
+		d.mutex.Unlock()
+	}
 	if err == nil && remainingSize >= fileSystemResumeFactor*reserveSize {
 		d.mutex.Lock()
 		d.fileSystemFullUntil = 0

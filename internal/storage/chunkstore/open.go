@@ -56,6 +56,8 @@ type Config struct {
 	OnEpochChange func()
 	// OnFillChange, if not nil, is called after Status.FillPercent has changed by minFillChange. It must not block.
 	OnFillChange func()
+	// GetCheckpointShare, if not nil, returns the share of each disk that only checkpoints may use. It must not block.
+	GetCheckpointShare func() float64
 	// CheckErasable, if not nil, returns an error while the node has other state that an erase does
 	// not reach. It may block.
 	CheckErasable func() error

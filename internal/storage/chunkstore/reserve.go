@@ -43,6 +43,53 @@ func GetReserveLevel(cause device.Cause) ReserveLevel {
 	}
 }
 
+// CheckpointPartFlag is set in the Sequence of each segment that is a part of a checkpoint.
+const CheckpointPartFlag = 1 << 62
+
+// IsCheckpointPart reports whether the segment's chunks count against the quota of checkpoints.
+func (id SegmentID) IsCheckpointPart() bool { return id.Sequence&CheckpointPartFlag != 0 }
+
+// GetPartReserveCause returns the cause whose ReserveLevel applies to a new part of a checkpoint. Frees wait for every
+// checkpoint, also that of a purge or a recovery, except one that a rebalance rewrites.
+func GetPartReserveCause(cause device.Cause) device.Cause {
+	if cause == device.CauseRebalance {
+		return cause
+	}
+	return device.CauseCheckpoint
+}
+
+// GetReserveCause returns the cause whose ReserveLevel applies to a write of the chunk for cause.
+func (id ChunkID) GetReserveCause(cause device.Cause) device.Cause {
+	if id.Segment.IsCheckpointPart() && id.Write == id.Segment.WriteID {
+		return GetPartReserveCause(cause)
+	}
+	return cause
+}
+
+// countUnusedQuotaBlocks returns the free blocks that are reserved for checkpoints beside the fixed reserve: the
+// disk's share of their quota, less the parts that it holds. It needs the mutex.
+func (d *capacityDisk) countUnusedQuotaBlocks() int {
+	getShare := d.store.config.GetCheckpointShare
+	if getShare == nil {
+		return 0
+	}
+	return max(int(getShare()*float64(d.label.getBlockCount()))-countBlocks(d.table.checkpointBytes), 0)
+}
+
+// admits reports whether the disk takes a chunk for cause. It needs the mutex.
+func (d *capacityDisk) admits(cause device.Cause) bool {
+	return d.table.admits(cause, d.countUnusedQuotaBlocks())
+}
+
+func (t *table) admits(cause device.Cause, quotaBlockCount int) bool {
+	level, totalCount := GetReserveLevel(cause), t.label.getBlockCount()
+	if level == ReserveHalf {
+		// Redundancy takes priority over a margin, so for a repair the fixed reserve of checkpoints is part of the quota.
+		quotaBlockCount = max(quotaBlockCount-totalCount/(reserveDivisor<<ReserveMost), 0)
+	}
+	return level.admits(t.countAvailableBlocks()-quotaBlockCount, totalCount, t.allocator.fullBlockCount)
+}
+
 // admits reports whether the reserve remains after a largest chunk. The reserve holds at least one such chunk.
 func (l ReserveLevel) admits(availableBlockCount, totalBlockCount, fullBlockCount int) bool {
 	return l == ReserveAll || availableBlockCount-fullBlockCount >= max(totalBlockCount/(reserveDivisor<<l), fullBlockCount)

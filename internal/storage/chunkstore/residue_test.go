@@ -126,3 +126,29 @@ func TestEraseCoversAnOldCopyOfABlockDevice(t *testing.T) {
 		})
 	}
 }
+
+func TestEraseCoversAnOldCopyOfAFileWithManyHoles(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		const erasedNumber = 2*maxHoleCheckCount + 100
+		n.diskSize = 64 << 20
+		n.start()
+		var freedIDs []ChunkID
+		for number := range erasedNumber + 100 {
+			n.requireError(n.write(number, device.BlockSize-HeaderSize, device.CauseSeal), nil)
+			if number%2 == 0 && number < erasedNumber {
+				freedIDs = append(freedIDs, makeID(number))
+			}
+		}
+		n.requireError(n.client.Free(testAddress, freedIDs), nil)
+		n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
+		oldCopy := n.capacityDisks[0].Clone()
+		n.requireError(n.client.Free(testAddress, []ChunkID{makeID(erasedNumber)}), nil)
+		n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
+		n.capacityDisks[0] = oldCopy
+		n.restart()
+		n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
+		n.requireErased(erasedNumber)
+		n.requireChunk(erasedNumber-1, device.BlockSize-HeaderSize)
+		n.requireChunk(erasedNumber+1, device.BlockSize-HeaderSize)
+	})
+}

@@ -73,7 +73,7 @@ func (d *capacityDisk) runRetention() {
 			return
 		}
 		d.mutex.Lock()
-		isNeeded = len(d.table.retained) > 0 && d.table.admits(device.CauseRepair)
+		isNeeded = len(d.table.retained) > 0 && d.admits(device.CauseRepair)
 		d.mutex.Unlock()
 		isNeeded = isNeeded && !config.IsClusterRedundant()
 	}

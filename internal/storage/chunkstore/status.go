@@ -34,6 +34,8 @@ type DiskStatus struct {
 	CapacityBytes int64
 	// AvailableBytes is the space for chunks of the largest size, the reserve included.
 	AvailableBytes int64
+	// ReservedBytes is the part of AvailableBytes that the quota of checkpoints keeps free.
+	ReservedBytes int64
 	// TakesSeals means that more than the reserve is available.
 	TakesSeals        bool
 	StoredBytes       int64
@@ -95,7 +97,8 @@ func (s *Store) GetStatus() Status {
 			takesSeals = takesSeals || diskStatus.TakesSeals
 			hasFileSystemSpace = hasFileSystemSpace || diskStatus.TakesSeals && !diskStatus.isFileSystemFull
 			status.CapacityBytes += diskStatus.CapacityBytes
-			availableBytes += diskStatus.AvailableBytes
+			// A disk that takes only checkpoints is below 100%.
+			availableBytes += max(diskStatus.AvailableBytes-diskStatus.ReservedBytes, min(diskStatus.AvailableBytes, 1))
 		}
 	}
 	if status.CapacityBytes > 0 {
@@ -129,7 +132,8 @@ func (d *capacityDisk) getStatus() DiskStatus {
 	if status.State == DiskOK {
 		status.CapacityBytes = int64(d.label.getBlockCount()) * device.BlockSize
 		status.AvailableBytes = int64(d.table.countAvailableBlocks()) * device.BlockSize
-		status.TakesSeals, status.label = d.table.admits(device.CauseSeal), d.label
+		status.ReservedBytes = min(int64(d.countUnusedQuotaBlocks())*device.BlockSize, status.AvailableBytes)
+		status.TakesSeals, status.label = d.admits(device.CauseSeal), d.label
 		status.isFileSystemFull = d.store.config.Scheduler.Now() < d.fileSystemFullUntil
 		status.StoredBytes, status.ChunkCount = d.table.storedBytes, d.table.index.count
 	}

@@ -47,6 +47,8 @@ type table struct {
 	retained        []freedExtent
 	freedBlockCount int
 	storedBytes     int64
+	// checkpointBytes is the part of storedBytes in parts of checkpoints.
+	checkpointBytes int64
 	lastSequence    uint32
 	scrub           scrubPosition
 
@@ -148,10 +150,6 @@ type allocation struct {
 	dirtySize    int64
 }
 
-func (t *table) admits(cause device.Cause) bool {
-	return GetReserveLevel(cause).admits(t.countAvailableBlocks(), t.label.getBlockCount(), t.allocator.fullBlockCount)
-}
-
 // allocateSlot prefers a freed extent, and then one clean run. Its runs are nil if it finds no space.
 func (t *table) allocateSlot(length int, maySplit bool) allocation {
 	allocated := allocation{version: t.version}
@@ -202,8 +200,15 @@ func (t *table) insert(entry slot, runs []blockRun) {
 	for _, run := range t.getRuns(&entry) {
 		t.residue.removeRun(run)
 	}
-	t.storedBytes += t.sumStoredBytes(&entry)
+	t.addStoredBytes(&entry, t.sumStoredBytes(&entry))
 	t.lastSequence = max(t.lastSequence, entry.sequence)
+}
+
+func (t *table) addStoredBytes(entry *slot, size int64) {
+	t.storedBytes += size
+	if entry.getID().Segment.IsCheckpointPart() {
+		t.checkpointBytes += size
+	}
 }
 
 func (t *table) sumStoredBytes(entry *slot) (size int64) {
@@ -228,7 +233,7 @@ func (t *table) remove(entry *slot) (extents []freedExtent) {
 		}
 		extents = append(extents, extent)
 	}
-	t.storedBytes -= t.sumStoredBytes(entry)
+	t.addStoredBytes(entry, -t.sumStoredBytes(entry))
 	if entry.isSplit {
 		delete(t.splitRuns, entry.sequence)
 	}

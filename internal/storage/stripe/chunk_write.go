@@ -247,9 +247,9 @@ func (w *stripeWrite) sendChunk(write *chunkWrite) {
 	write.duration = s.Scheduler.Now() - startedAt
 	if errors.Is(write.err, chunkstore.ErrFull) {
 		w.hasFullNode.Store(true)
-		s.health.recordFull(write.node, w.cause)
+		s.health.recordFull(write.node, w.getReserveCause())
 	} else if write.err == nil {
-		s.health.clearFullState(write.node, w.cause)
+		s.health.clearFullState(write.node, w.getReserveCause())
 	}
 }
 

@@ -26,13 +26,13 @@ func (w *stripeWrite) resumeWrites(writes []chunkWrite) {
 			return
 		}
 		sched.Sleep(s.Scheduler, resumeInterval)
-		if s.probeFailingNodes(writes, w.cause, Paced) == nil {
+		if s.probeFailingNodes(writes, w.getReserveCause(), Paced) == nil {
 			// A node may have lost its chunk during the wait. One that still has it writes nothing.
 			sched.RunParallel(s.Scheduler, len(writes), func(index int) {
 				w.sendChunk(&writes[index])
 				writes[index].duration = 0
 			})
-		} else if _, isPossible := s.fitGeometry(s.getMap().Nodes, w.cause, rankSlow); isPossible {
+		} else if _, isPossible := s.fitGeometry(s.getMap().Nodes, w.getReserveCause(), rankSlow); isPossible {
 			return
 		}
 	}

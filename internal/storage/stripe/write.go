@@ -35,6 +35,7 @@ func (s *store) callNode(id clustermap.NodeID, send func() error) error {
 
 func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles []segment.Tile, cause device.Cause, urgency Urgency) (Written, error) {
 	usesReserve := urgency == Reserved
+	reserveCause := getReserveCause(chunkstore.ChunkID{Segment: id, Write: id.WriteID}, cause, usesReserve)
 	if usesReserve {
 		urgency = Paced
 	}
@@ -48,7 +49,7 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	s.writeMemory.Acquire(context.Background(), stripeSize, sched.Forever)
 	defer s.writeMemory.Release(stripeSize)
 
-	placement, wereFull, release := s.planPlacement(layout, cause)
+	placement, wereFull, release := s.planPlacement(layout, reserveCause)
 	release = sync.OnceFunc(release)
 	defer release()
 	positions := s.shufflePositions(listPositions(layout))
@@ -56,7 +57,7 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	if len(writes) < len(positions) && wereFull == nil {
 		return Written{}, fmt.Errorf("%w: %d for %d chunks", ErrTooFewNodes, len(writes), len(positions))
 	}
-	if err := s.probeFailingNodes(writes, cause, urgency); err != nil {
+	if err := s.probeFailingNodes(writes, reserveCause, urgency); err != nil {
 		return Written{}, err
 	}
 	if urgency == Immediate && !placement.hasHealthyNode(anyPosition) {
@@ -77,13 +78,13 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	stored, err := stripe.writeToFullNodes(positions[len(writes):], wereFull)
 	if release(); err != nil {
 		s.freeChunks(layout, stored)
-		return Written{}, s.explainFailure(err, cause)
+		return Written{}, s.explainFailure(err, reserveCause)
 	}
 	writes = append(stored, writes...)
 	written, err := stripe.writeChunks(writes, len(stored), urgency)
 	if err != nil {
 		s.freeChunks(layout, writes)
-		return Written{}, s.explainFailure(err, cause)
+		return Written{}, s.explainFailure(err, reserveCause)
 	}
 	// Staged tiles were served from memory until now, and the newest tiles are the likeliest to be read.
 	if cause == device.CauseSeal && urgency == Paced {
@@ -93,6 +94,21 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 		s.parityBuffers.Put(buffer)
 	}
 	return written, nil
+}
+
+// ReservedWriteCause selects the nodes for a write with the urgency Reserved, whatever its own cause.
+const ReservedWriteCause = device.CausePressure
+
+// getReserveCause returns the cause for which a node must have space to be chosen for the chunk id.
+func getReserveCause(id chunkstore.ChunkID, cause device.Cause, usesReserve bool) device.Cause {
+	if usesReserve {
+		return ReservedWriteCause
+	}
+	return id.GetReserveCause(cause)
+}
+
+func (w *stripeWrite) getReserveCause() device.Cause {
+	return getReserveCause(w.getChunkID(0), w.cause, w.usesReserve)
 }
 
 // probeFailingNodes checks the destinations that have just failed. They are chosen only if no spare

@@ -12,10 +12,10 @@ import (
 // The leader cannot read the chunks of one node that the map has as up, for longer than five attempts.
 func TestAdoptionKeepsOrphansUntilItSucceeds(t *testing.T) {
 	var interceptor callInterceptor
-	runWithStaleSurvivor(t, simcluster.Options{Seed: 1, Configure: interceptor.configureNode}, false, func(s *recoveryScenario, _ []*simcluster.Machine) {
+	runWithStaleSurvivor(t, simcluster.Options{Seed: 1, Configure: interceptor.configureNode}, func(s *recoveryScenario, others []*simcluster.Machine) {
 		linkErr := errors.New("no route to host")
 		interceptor.intercept = func(call interceptedCall) error {
-			if call.isOrphanRead() && call.target == s.GetAddresses()[0] {
+			if call.isOrphanRead() && call.target == others[0].Address {
 				return linkErr
 			}
 			return nil

@@ -14,19 +14,20 @@ import (
 // Keys of a tenth of the tiles' size make the checkpoint of their deletes as large as the last reserve.
 func TestCheckpointOfDeletesLeavesFreeSpaceForCompaction(t *testing.T) {
 	t.Parallel()
-	checkReclaimOnFullDisks(t, 6000, device.CausePressure)
+	runSeeds(t, 0, 2, func(t *testing.T, seed uint64) { checkReclaimOnFullDisks(t, seed, 6000, device.CausePressure) })
 }
 
 // Version 2 lets compaction take the whole reserve.
 func TestKnownBugDisksWithoutAnyFreeSpaceAreNotCompacted(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "expected a quarter of the deleted bytes reclaimed", func(t *testing.T) { checkReclaimOnFullDisks(t, 600, device.CauseCheckpoint) })
+	knownbug.ExpectFailure(t, "expected a quarter of the deleted bytes reclaimed", func(t *testing.T) { checkReclaimOnFullDisks(t, 0, 600, device.CauseCheckpoint) })
 }
 
 // checkReclaimOnFullDisks deletes two thirds of the tiles once the disks refuse the chunks of refusedCause.
-func checkReclaimOnFullDisks(t *testing.T, tileCount int, refusedCause device.Cause) {
+func checkReclaimOnFullDisks(t *testing.T, seed uint64, tileCount int, refusedCause device.Cause) {
 	const reclaimTime, tileSize, nameLength = 20 * time.Second, 4000, 400
 	options := simcluster.Options{NodeCount: 5, ShardCount: 1, CapacitySize: 12 << 20, Settings: clustermap.Settings{ReclaimTime: reclaimTime}}
+	options.Seed = seed
 	runTrial(t, options, func(r *trial) {
 		tiles := putTilesNamed(r.Cluster, r.observer.client, tileCount, tileSize, func(index int) string { return "tiles/" + getRandomName(index, nameLength) })
 		r.Sleep(time.Minute)

@@ -76,18 +76,6 @@ func runFullCluster(t *testing.T, smallNodeCount int, addedFaultNames ...string)
 	})
 }
 
-// waitForLevelingToEnd returns after 20 s without a move. Each move can make space for another seal.
-func (r *trial) waitForLevelingToEnd() {
-	r.waitUntil(func() error {
-		before := r.GetStatus().CapacityBytesWritten["leveling"]
-		r.Sleep(20 * time.Second)
-		if movedBytes := r.GetStatus().CapacityBytesWritten["leveling"] - before; movedBytes != 0 {
-			return fmt.Errorf("leveling has moved %d bytes in 20 s", movedBytes)
-		}
-		return nil
-	})
-}
-
 func TestSealThatCannotBePlacedWritesNoChunk(t *testing.T) {
 	t.Parallel()
 	for name, limitSpace := range map[string]func(r *trial){
@@ -104,7 +92,7 @@ func TestSealThatCannotBePlacedWritesNoChunk(t *testing.T) {
 				limitSpace(r)
 				r.fillUntilRefused()
 				r.fillUntilRefused()
-				r.waitForLevelingToEnd()
+				r.Sleep(20 * time.Second)
 				before := r.GetStatus().CapacityBytesWritten.GetTotal()
 				r.Sleep(time.Minute)
 				if written := r.GetStatus().CapacityBytesWritten.GetTotal() - before; written != 0 {

@@ -19,16 +19,16 @@ import (
 )
 
 // Long keys make the checkpoint lag by more than the reserve of a full cluster.
-func TestFullClusterReclaimsAlthoughItsCheckpointCannotFit(t *testing.T) {
-	checkReclaimWithoutCheckpoint(t, 0)
+func TestFullClusterReclaimsAlthoughItsCheckpointExceedsTheFixedReserve(t *testing.T) {
+	checkReclaimWithLargeCheckpoint(t, 0)
 }
 
-// The parent's checkpoint waits for the first one of its child, which does not fit.
-func TestFullClusterReclaimsAlthoughTheCheckpointOfAChildCannotFit(t *testing.T) {
-	checkReclaimWithoutCheckpoint(t, 12000)
+// The parent's checkpoint waits for the first one of its child.
+func TestFullClusterReclaimsAlthoughTheCheckpointOfAChildExceedsTheFixedReserve(t *testing.T) {
+	checkReclaimWithLargeCheckpoint(t, 7000)
 }
 
-func checkReclaimWithoutCheckpoint(t *testing.T, splitTileCount int64) {
+func checkReclaimWithLargeCheckpoint(t *testing.T, splitTileCount int64) {
 	t.Parallel()
 	const reclaimTime, tileSize, nameLength, batchSize = 20 * time.Second, 1500, 900, 100
 	options := simcluster.Options{NodeCount: 5, ShardCount: 1, CapacitySize: 8 << 20, Settings: clustermap.Settings{ReclaimTime: reclaimTime, ChunkSize: 32 << 10}}
@@ -57,29 +57,40 @@ func checkReclaimWithoutCheckpoint(t *testing.T, splitTileCount int64) {
 		for _, result := range store.DeleteBatch(background, simcluster.Bucket, deletedKeys) {
 			r.Require(result.Err)
 		}
-		r.Sleep(time.Second)
-		r.WaitForStatus("half of the deleted bytes reclaimed", 3*reclaimTime, func(current *status.Status) bool {
-			return current.DeadBytes <= int64(len(deletedKeys)*tileSize)/2
-		})
-		r.waitUntil(putBatch)
+		// The smaller checkpoint can end the pressure, so only further puts require the compaction.
+		deletedBytes := int64(len(deletedKeys) * tileSize)
+		deadline, acceptedBytes := r.World.Now()+3*reclaimTime, int64(0)
+		for r.Sleep(time.Second); r.GetStatus().DeadBytes > deletedBytes/2 || acceptedBytes < deletedBytes/2; {
+			if r.World.Now() > deadline {
+				r.Fatalf("of %d deleted bytes, %d are dead and %d were written again; expected half of them reclaimed",
+					deletedBytes, r.GetStatus().DeadBytes, acceptedBytes)
+			}
+			if putBatch() == nil {
+				acceptedBytes += batchSize * tileSize
+			}
+			r.Sleep(500 * time.Millisecond)
+		}
 	})
 }
 
-// partRefuser reports the failures of a partRejector as full disks.
-type partRefuser struct{ partRejector }
+// partRefuser reports the failures of a partRejector as full disks while isFull is set.
+type partRefuser struct {
+	partRejector
+	isFull *bool
+}
 
 func (r partRefuser) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
 	response, err := r.partRejector.Call(ctx, address, method, timeout, body...)
-	if errors.Is(err, rpc.RemoteError("injected failure of a checkpoint")) {
+	if *r.isFull && errors.Is(err, rpc.RemoteError("injected failure of a checkpoint")) {
 		return nil, chunkstore.ErrFull
 	}
 	return response, err
 }
 
-func TestRefusedCheckpointFreesOnlyTheSegmentsThatTheLastOneDoesNotNeed(t *testing.T) {
-	isFailing := false
+func TestRefusedCheckpointFreesNoCompactedSegment(t *testing.T) {
+	isFailing, isFull := false, false
 	options := simcluster.Options{ShardCount: 1, Configure: func(config *node.Config) {
-		config.Transport = partRefuser{partRejector{config.Transport, &isFailing}}
+		config.Transport = partRefuser{partRejector{config.Transport, &isFailing}, &isFull}
 	}}
 	options.Settings.ReclaimTime = 4 * time.Second
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
@@ -91,14 +102,19 @@ func TestRefusedCheckpointFreesOnlyTheSegmentsThatTheLastOneDoesNotNeed(t *testi
 				s.deleteTile(key)
 			}
 		}
-		deletedBytes := s.GetStatus().LiveBytes * 3
+		// A node that has refused a checkpoint gets no chunk of a compaction either.
+		s.WaitForStatus("a compaction", time.Minute, func(current *status.Status) bool {
+			return current.CapacityBytesWritten["compaction"] > 0
+		})
+		isFull = true
+		s.Sleep(time.Second)
+		expectedBytes := s.GetStatus().DeadBytes
 		s.Sleep(30 * time.Second)
-		// The segments of the checkpoint have two thirds of deletedBytes, and may be wholly dead.
-		if deadBytes := s.GetStatus().DeadBytes; deadBytes > deletedBytes*4/5 {
-			s.Fatalf("%d of %d deleted bytes are dead, expected only those of the checkpoint", deadBytes, deletedBytes)
+		if deadBytes := s.GetStatus().DeadBytes; deadBytes < expectedBytes {
+			s.Fatalf("%d bytes are dead, expected all %d until a checkpoint", deadBytes, expectedBytes)
 		}
 		loseSSDs(s.Machines)
-		isFailing = false
+		isFailing, isFull = false, false
 		undo()
 		s.requireRecovery(true, "its checkpoint")
 		s.verifyAfterUndo(checkpointed.StagedBytes)

@@ -9,7 +9,6 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/node"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/rpc"
 )
@@ -18,14 +17,9 @@ import (
 func TestAdoptionSearchesAStripeWithPartlyCommittedMoves(t *testing.T) {
 	const batchCount, batchSize, sealedBatchCount, minEntrySize = 80, 100, 40, 8 << 10
 	var interceptor callInterceptor
-	rejectsCheckpoints := true
-	options := simcluster.Options{NodeCount: 6, ShardCount: 1, Configure: func(config *node.Config) {
-		interceptor.configureNode(config)
-		config.Transport = partRejector{config.Transport, &rejectsCheckpoints}
-	}}
+	options := simcluster.Options{NodeCount: 8, ShardCount: 1, Configure: interceptor.configureNode}
 	options.Settings = clustermap.Settings{ReclaimTime: 20 * time.Second, ChunkSize: 128 << 10}
-	runRecoveryScenario(t, options, func(s *recoveryScenario) {
-		rejectsCheckpoints = true
+	runRecoveryScenario(t, hideCheckpoints(options), func(s *recoveryScenario) {
 		var deletedKeys []string
 		sealed := map[string][][]byte{}
 		for batchIndex := range batchCount {
@@ -63,11 +57,11 @@ func TestAdoptionSearchesAStripeWithPartlyCommittedMoves(t *testing.T) {
 		}
 		s.Sleep(time.Minute)
 		if !isLogCut {
-			s.Fatalf("no compaction has sent a second log entry of %d bytes", minEntrySize)
+			s.Fatalf("no compaction has sent a second log entry of %d bytes: %v", minEntrySize, s.GetStatus().CapacityBytesWritten)
 		}
 		index := slices.Index(s.GetAddresses(), survivorAddress)
 		s.Machines[index].Kill()
-		interceptor.intercept, rejectsCheckpoints = nil, false
+		interceptor.intercept = nil
 		loseSSDs(slices.Delete(slices.Clone(s.Machines), index, index+1))
 		startIfStopped(s.Machines[index])
 		s.requireRecovery(true, "it continues from node")

@@ -13,7 +13,6 @@ import (
 	"stripeseal/internal/node"
 	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/storage/chunkstore"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/rpc"
 )
@@ -109,7 +108,7 @@ func (s *recoveryScenario) requireNoneLost() {
 
 func TestAdoptionContinuesAfterANodeStops(t *testing.T) {
 	var interceptor callInterceptor
-	runWithStaleSurvivor(t, simcluster.Options{Seed: 1, Configure: interceptor.configureNode}, false, func(s *recoveryScenario, _ []*simcluster.Machine) {
+	runWithStaleSurvivor(t, simcluster.Options{Seed: 1, Configure: interceptor.configureNode}, func(s *recoveryScenario, _ []*simcluster.Machine) {
 		s.recoverWithFault(&interceptor, func(call interceptedCall) bool {
 			if !call.isOrphanRead() || call.target == call.source {
 				return false
@@ -129,7 +128,7 @@ func TestAdoptionContinuesAfterALeaderChange(t *testing.T) {
 	const minEntrySize, maxEntryCount = 8 << 10, 8
 	var interceptor callInterceptor
 	options := simcluster.Options{Seed: 1, Configure: interceptor.configureNode, CapacitySize: 12 << 20, Settings: clustermap.Settings{ChunkSize: 256 << 10}}
-	runWithStaleSurvivor(t, options, false, func(s *recoveryScenario, _ []*simcluster.Machine) {
+	runWithStaleSurvivor(t, options, func(s *recoveryScenario, _ []*simcluster.Machine) {
 		var leader string
 		var encodedID []byte
 		targetsByFollower := map[string][]string{}
@@ -157,7 +156,7 @@ func TestSplitWaitsForAdoption(t *testing.T) {
 		interceptor.configureNode(config)
 		config.SplitTileCount = splitTileCount
 	}}
-	runWithStaleSurvivor(t, options, false, func(s *recoveryScenario, _ []*simcluster.Machine) {
+	runWithStaleSurvivor(t, options, func(s *recoveryScenario, _ []*simcluster.Machine) {
 		defer func() { splitTileCount, interceptor.intercept = 0, nil }()
 		splitTileCount = 6000
 		for _, machine := range s.Machines {
@@ -179,24 +178,21 @@ func TestSplitWaitsForAdoption(t *testing.T) {
 	})
 }
 
-// Five of the seven nodes, so at least three of every stripe, cannot read the orphans for a time, and the search takes its result as final.
-func TestKnownBugRecoveryFromAStaleSurvivorLosesTilesOfUnreadableStripes(t *testing.T) {
-	t.Parallel()
-	checkRecovery := func(t *testing.T) {
-		var interceptor callInterceptor
-		runWithStaleSurvivor(t, simcluster.Options{Seed: 1, Configure: interceptor.configureNode}, false, func(s *recoveryScenario, _ []*simcluster.Machine) {
-			interceptor.intercept = func(call interceptedCall) error {
-				if call.isOrphanRead() && slices.Contains(s.GetAddresses()[:5], call.target) {
-					return rpc.RemoteError("input/output error")
-				}
-				return nil
+// Five of the seven nodes, so at least three of every stripe, fail the reads of a search for orphans.
+func TestRecoveryBesideAStaleSurvivorKeepsTilesOfUnreadableStripes(t *testing.T) {
+	var interceptor callInterceptor
+	options := simcluster.Options{Seed: 1, Configure: interceptor.configureNode}
+	runStaleSurvivorCase(t, options, staleSurvivorCase{}, func(s *recoveryScenario, _ []*simcluster.Machine) {
+		interceptor.intercept = func(call interceptedCall) error {
+			if call.isOrphanRead() && slices.Contains(s.GetAddresses()[:5], call.target) {
+				return rpc.RemoteError("input/output error")
 			}
-			s.requireRecovery(true, "it continues from node")
-			s.Sleep(10 * time.Second)
-			interceptor.intercept = nil
-			s.Sleep(time.Minute)
-			s.requireNoneLost()
-		})
-	}
-	knownbug.ExpectFailure(t, "kept tiles are listed as unreadable", func(t *testing.T) { t.Run("recovery", checkRecovery) })
+			return nil
+		}
+		s.requireRecovery(true)
+		s.Sleep(10 * time.Second)
+		interceptor.intercept = nil
+		s.Sleep(time.Minute)
+		s.requireNoneLost()
+	})
 }

@@ -44,7 +44,7 @@ func (i partFaultInjector) Call(ctx context.Context, address string, method rpc.
 	return response, err
 }
 
-func TestFullClusterSupersedesAnUncommittedCheckpointBeforeItFrees(t *testing.T) {
+func TestFullClusterKeepsTheSegmentsOfAnUncommittedCheckpoint(t *testing.T) {
 	checkRecoveryWithUncommittedCheckpoint(t, 400)
 }
 

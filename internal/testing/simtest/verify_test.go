@@ -13,7 +13,6 @@ import (
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/storage/chunkstore"
-	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/stripe"
 	"stripeseal/internal/testing/faulttest/history"
 	"stripeseal/internal/testing/simcluster"
@@ -100,15 +99,6 @@ func (r *trial) isStagingBlocked() bool {
 func (r *trial) verifyPurge() {
 	r.T.Helper()
 	result, err := r.observer.purgePrefix(background, "")
-	// A purge writes stripes before it frees any, so a full cluster may need more capacity first.
-	if err != nil && strings.Contains(err.Error(), chunkstore.ErrFull.Error()) && r.isEveryStripeRefused() {
-		for _, machine := range r.Machines {
-			machine.CapacityDisks = append(machine.CapacityDisks, device.NewMemoryDisk())
-			machine.StartReload()
-		}
-		r.Sleep(10 * time.Second)
-		result, err = r.observer.purgePrefix(background, "")
-	}
 	r.Require(err)
 	deadValues := maps.Clone(r.contentStarts)
 	for _, found := range r.observer.client.GetBatch(background, simcluster.Bucket, r.keys) {
@@ -132,17 +122,6 @@ func (r *trial) verifyPurge() {
 		}
 	}
 	r.coverage["verified a purge"]++
-}
-
-// isEveryStripeRefused reports that fewer than five nodes have a largest chunk available beyond the reserve that a purge must leave.
-func (r *trial) isEveryStripeRefused() bool {
-	const minStripeWidth, reserveDivisor = 5, 40
-	return len(slices.DeleteFunc(slices.Clone(r.Machines), func(machine *simcluster.Machine) bool {
-		return machine.IsRunning() && !slices.ContainsFunc(machine.Node.Chunks.GetStatus().Disks, func(disk chunkstore.DiskStatus) bool {
-			chunkSize := int64(machine.Node.Agent.GetMap().Settings.ChunkSize)
-			return disk.AvailableBytes-chunkSize >= max(disk.CapacityBytes/reserveDivisor, chunkSize)
-		})
-	})) < minStripeWidth
 }
 
 func findPattern(block []byte, patterns map[contentStart]history.Value) (history.Value, bool) {

@@ -1,0 +1,124 @@
+package jobs
+
+import (
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+)
+
+const (
+	// baseMarginDivisor gives the share by which a base may exceed its estimate, which lags, and a chain its base.
+	baseMarginDivisor = 8
+	// slackDivisor gives the share of the space for seals that checkpoints may take before their quota has it.
+	slackDivisor = 8
+	// maxStripeCost bounds the capacity bytes of one byte in a full stripe.
+	maxStripeCost = 2
+	maxRecordSize = tile.MaxStoredKeyLength + tile.MaxAttributesSize
+)
+
+// checkpointSize has capacity bytes.
+type checkpointSize struct {
+	// chainBytes is the size of the committed checkpoint, and baseBytes that of a base of the present records.
+	chainBytes, baseBytes int64
+}
+
+func (s checkpointSize) getMaxBaseBytes() int64 { return s.baseBytes + s.baseBytes/baseMarginDivisor }
+
+// checkpointSizer estimates the size of a shard's next base. Records compress by any factor, so it encodes a base
+// without storing it whenever the error could matter. The runner's lock guards its fields.
+type checkpointSizer struct {
+	*environment
+	last baseSample
+	// inheritedErrorBytes bounds the error of last until this term has a measurement.
+	inheritedErrorBytes int64
+	isStarted           bool
+}
+
+// baseSample is the size of a base, with the shard's tile count and checkpoint.KeyLog.GetChangedBytes at its start.
+type baseSample struct{ baseBytes, tileCount, changedBytes int64 }
+
+// startSample returns a sample without baseBytes.
+func (s *checkpointSizer) startSample() baseSample {
+	return baseSample{tileCount: s.state.GetTotals().TileCount, changedBytes: s.state.GetKeyLog().GetChangedBytes()}
+}
+
+func (s *checkpointSizer) finishSample(sample baseSample, baseBytes int64) {
+	sample.baseBytes = baseBytes
+	s.last, s.inheritedErrorBytes, s.isStarted = sample, 0, true
+}
+
+func (s *checkpointSizer) sumChainBytes() (total int64) {
+	for part := range s.state.VisitSegments {
+		if checkpoint.IsPart(part.Layout.ID) && part.LiveBytes > 0 {
+			total += int64(part.Layout.GetStoredBytes())
+		}
+	}
+	return total
+}
+
+// getMaxErrorBytes bounds the change of a base's size since the last sample.
+func (s *checkpointSizer) getMaxErrorBytes() int64 {
+	return s.inheritedErrorBytes + maxStripeCost*(s.state.GetKeyLog().GetChangedBytes()-s.last.changedBytes)
+}
+
+// estimateSize assumes that the tiles since the last sample have records of the same mean size.
+func (s *checkpointSizer) estimateSize() checkpointSize {
+	addedCount := max(s.state.GetTotals().TileCount-s.last.tileCount, 0)
+	addedBytes := min(s.last.baseBytes/max(s.last.tileCount, 1)*addedCount, s.getMaxErrorBytes(), s.last.baseBytes)
+	return checkpointSize{chainBytes: s.sumChainBytes(), baseBytes: s.last.baseBytes + addedBytes}
+}
+
+// getSlackBytes returns by how much the shard's checkpoints may exceed their quota. In a full cluster it is the
+// shard's share of 1% of the capacity, which only checkpoints may use.
+func (s *checkpointSizer) getSlackBytes(clusterMap *clustermap.Map) int64 {
+	freePercent := chunkstore.FullPercent - s.capacity.getFillPercent(clusterMap)
+	return getShardBytesPerPercent(clusterMap) * int64(max(freePercent/slackDivisor, 1))
+}
+
+// scheduleMeasurement starts a measurement once the estimate may be wrong by more than its margin and the slack.
+// The cost is thus proportional to the changes, and a cluster with much free space has none.
+func (s *checkpointSizer) scheduleMeasurement(clusterMap *clustermap.Map) {
+	sample := s.startSample()
+	if !s.isStarted {
+		s.finishSample(sample, s.sumChainBytes())
+		missingCount := sample.tileCount - s.state.GetCheckpointStatus().Manifest.CountRecords()
+		s.inheritedErrorBytes = s.last.baseBytes + maxStripeCost*maxRecordSize*max(missingCount, 0)
+	}
+	toleratedBytes := max(s.last.baseBytes/baseMarginDivisor, checkpoint.SmallestRunSize)
+	if errorBytes := s.getMaxErrorBytes(); errorBytes <= toleratedBytes || errorBytes <= s.getSlackBytes(clusterMap) ||
+		!s.runner.canStart(jobCheckpointSizing) {
+		return
+	}
+	var baseBytes int64
+	s.runner.start(task{kind: jobCheckpointSizing, run: func() (err error) {
+		baseBytes, err = s.measureBase()
+		return err
+	}, finish: func(err error) {
+		if err == nil {
+			s.finishSample(sample, baseBytes)
+		}
+	}})
+}
+
+func (s *checkpointSizer) measureBase() (int64, error) {
+	run := &checkpointRun{environment: s.environment, checkpointPlan: checkpointPlan{isBase: true}}
+	run.lastNumber = new(uint64)
+	var err error
+	if run.limits, err = s.choosePartLimits(device.CauseCheckpoint); err != nil {
+		return 0, err
+	}
+	var encryptedMap []byte
+	if s.term.ID == checkpoint.MapShard {
+		encryptedMap = s.node.ExportMap().Encrypted
+	}
+	snapshot := s.state.NewSnapshot()
+	defer snapshot.Close()
+	writer := run.newWriter(encryptedMap, run.measurePart)
+	if err := run.addRecords(snapshot, nil, writer); err != nil {
+		return 0, err
+	}
+	_, err = writer.Finish(checkpoint.Manifest{}, checkpoint.Run{})
+	return run.measuredBytes, err
+}
