@@ -47,6 +47,8 @@ type Conditions struct {
 	// BudgetBytes is the result of Ledger.GetBudget, and Cluster the node's part of a ClusterBudget.
 	BudgetBytes int64
 	Cluster     Allowance
+	// BalanceBytes is the result of Ledger.GetBalance.
+	BalanceBytes int64
 	// StripeCapacity is the tile bytes that fit one stripe beside their directory. Survivors under
 	// MinStripeBytes get a stripe with smaller chunks.
 	StripeCapacity, MinStripeBytes int
@@ -108,10 +110,10 @@ func (c *Conditions) isUnavoidable(candidate *Candidate) bool {
 func (c *Conditions) isFunded(candidate *Candidate, jobCost int64) bool {
 	isOverdue, isSelfPaying := c.isOverdue(candidate), candidate.isSelfPaying()
 	switch {
+	case c.isUnavoidable(candidate):
+		return isSelfPaying || jobCost <= max(c.BudgetBytes, c.BalanceBytes)
 	case jobCost > c.BudgetBytes && !isSelfPaying:
 		return false
-	case c.isUnavoidable(candidate):
-		return true
 	case isOverdue && isSelfPaying:
 		// A cluster that seals only segments which cost more than they earn never has a budget.
 		return jobCost <= c.Cluster.OverdueBytes || !candidate.isPaidBy(candidate.TileBytes)

@@ -132,6 +132,9 @@ func (l *Ledger) GetBudget(storedLogicalBytes int64) int64 {
 	return l.getWindowBudget(storedLogicalBytes) + l.getFirstWaveAllowance(storedLogicalBytes)
 }
 
+// GetBalance returns all that seals have earned and nothing has spent.
+func (l *Ledger) GetBalance() int64 { return l.balance }
+
 func (l *Ledger) getWindowBudget(storedLogicalBytes int64) int64 {
 	budget, windowBalance := l.balance, int64(0)
 	remainingBytes := l.getWindowSize(max(storedLogicalBytes, 0))

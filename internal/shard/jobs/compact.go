@@ -87,7 +87,9 @@ func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment,
 	} else if slices.ContainsFunc(segments, (*state.Segment).IsShared) {
 		conditions.StripeCapacity = min(conditions.StripeCapacity, limit)
 	}
-	conditions.BudgetBytes, conditions.Cluster = c.state.GetTotals().GetCompactionBudget()-c.reservedBytes, c.node.Budget.getAvailable()
+	totals := c.state.GetTotals()
+	conditions.BudgetBytes, conditions.Cluster = totals.GetCompactionBudget()-c.reservedBytes, c.node.Budget.getAvailable()
+	conditions.BalanceBytes = totals.Ledger.GetBalance() - c.reservedBytes
 	conditions.Cluster.IsLoadStopped = c.node.Budget.isLoadStopped()
 	indexes, cause := compaction.Choose(c.listCandidates(segments), conditions)
 	victims := make([]*state.Segment, len(indexes))
