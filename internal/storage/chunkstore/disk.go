@@ -39,8 +39,9 @@ type capacityDisk struct {
 	readErrorCount             atomic.Int32
 	// failedProbeCount counts the calls of repairLabel since the last successful probe.
 	failedProbeCount atomic.Int32
-	// isFileReplaced is the last known result of checkFileReplacement.
-	isFileReplaced atomic.Bool
+	// defect is the last known result of checkDefect, which alone uses writeProbedAt.
+	defect        atomic.Pointer[error]
+	writeProbedAt time.Duration
 
 	mutex   sync.Mutex
 	state   DiskState
@@ -110,13 +111,13 @@ func (d *capacityDisk) writeChanges() error {
 
 // findSlot returns a copy of the entry of a chunk on a disk in service.
 func (d *capacityDisk) findSlot(id ChunkID) (slot, bool) {
-	if d.isFileReplaced.Load() {
+	if d.defect.Load() != nil {
 		return slot{}, false
 	}
 	return d.findReadableSlot(id)
 }
 
-// findReadableSlot is findSlot for a disk that may be replaced.
+// findReadableSlot is findSlot for a disk that may have a defect.
 func (d *capacityDisk) findReadableSlot(id ChunkID) (slot, bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -23,12 +23,13 @@ const maxFailedProbeCount = 8
 func (d *capacityDisk) isReadable() bool { return d.state == DiskOK && !d.isHung }
 
 // isServing reports whether the disk's chunks count as stored. It needs the mutex.
-func (d *capacityDisk) isServing() bool { return d.isReadable() && !d.isFileReplaced.Load() }
+func (d *capacityDisk) isServing() bool { return d.isReadable() && d.defect.Load() == nil }
 
 func (d *capacityDisk) startWatchdog() *device.Watchdog {
+	d.writeProbedAt = d.store.config.Scheduler.Now()
 	return device.StartWatchdog(device.WatchdogConfig{
 		Scheduler: d.store.config.Scheduler, File: d.file, OnChange: d.setHung, Stopped: &d.stopped,
-		RunProbe: func(probe func() error) error { return errors.Join(d.checkFileReplacement(), d.runProbe(probe)) },
+		RunProbe: func(probe func() error) error { return errors.Join(d.checkDefect(), d.runProbe(probe)) },
 	})
 }
 

@@ -150,7 +150,7 @@ func (s *Store) failDisksWithReplacedFiles(configs []DiskConfig, previous []*cap
 			if configs[index].IsOffline || state == DiskHung {
 				continue
 			}
-			if state == DiskFileReplaced {
+			if state == DiskReadOnly {
 				// A copy at its path has the same label.
 				pathErrors[index] = device.ErrFileReplaced
 			} else if state != DiskFailed {

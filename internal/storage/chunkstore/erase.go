@@ -16,7 +16,7 @@ const tailBatchSize = 256
 func (s *Store) eraseFreed() error {
 	return s.visitDisks(func(disk *capacityDisk) error {
 		switch disk.getStatus().State {
-		case DiskRebuilding, DiskHung, DiskFileReplaced:
+		case DiskRebuilding, DiskHung, DiskReadOnly:
 			return ErrBusy
 		case DiskOK:
 			return disk.eraseFreed()

@@ -112,7 +112,7 @@ func (d *capacityDisk) listSlots(firstBlock, endBlock int) (entries []slot, stor
 }
 
 func (d *capacityDisk) scrubChunk(id ChunkID) {
-	for state := d.getStatus().State; state == DiskHung || state == DiskFileReplaced; state = d.getStatus().State {
+	for state := d.getStatus().State; state == DiskHung || state == DiskReadOnly; state = d.getStatus().State {
 		sched.Sleep(d.store.config.Scheduler, time.Second)
 	}
 	for entry, isFound := d.findSlot(id); isFound; entry, isFound = d.findSlot(id) {

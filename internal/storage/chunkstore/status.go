@@ -18,8 +18,8 @@ const (
 	DiskFailed DiskState = "failed"
 	// DiskHung is a disk that is out of service until its overdue I/O completes.
 	DiskHung DiskState = "hung"
-	// DiskFileReplaced is a disk whose file is deleted. It only serves reads until SetDisks closes it.
-	DiskFileReplaced DiskState = "displaced"
+	// DiskReadOnly is a disk whose file is deleted, or that refuses writes. Its chunks count as missing.
+	DiskReadOnly DiskState = "read_only"
 )
 
 // DiskStatus describes one capacity disk. The counters start at zero in each process.
@@ -50,9 +50,9 @@ type DiskStatus struct {
 // IsDrained reports whether the disk holds no chunk and takes none.
 func (s DiskStatus) IsDrained() bool { return s.State == DiskOK && s.IsDraining && s.ChunkCount == 0 }
 
-// IsOutOfService reports whether the disk has failed, or is hung or replaced.
+// IsOutOfService reports whether the disk has failed, or is hung or read-only.
 func (s DiskStatus) IsOutOfService() bool {
-	return s.State == DiskFailed || s.State == DiskHung || s.State == DiskFileReplaced
+	return s.State == DiskFailed || s.State == DiskHung || s.State == DiskReadOnly
 }
 
 // String describes the disk to an operator.
@@ -123,8 +123,8 @@ func (d *capacityDisk) getStatus() DiskStatus {
 	if d.isDraining && d.drainError != nil {
 		status.DrainError = d.drainError.Error()
 	}
-	if d.state == DiskOK && d.isFileReplaced.Load() {
-		status.State, status.Error = DiskFileReplaced, device.ErrFileReplaced.Error()
+	if defect := d.defect.Load(); d.state == DiskOK && defect != nil {
+		status.State, status.Error = DiskReadOnly, (*defect).Error()
 	}
 	if d.state == DiskOK && d.isHung || d.state == DiskRebuilding && d.rebuildWatchdog != nil && d.rebuildWatchdog.IsHung() {
 		status.State, status.Error = DiskHung, device.ErrHung.Error()

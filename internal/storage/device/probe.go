@@ -1,15 +1,16 @@
 package device
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 // probeDevice reads the first block past the page cache, and writes zero bytes. It is not counted.
 func (f *meteredFile) probeDevice() error {
 	return f.disk.admit(f.disk.scheduler, request{operation: OperationRead}, func() error {
-		stored := f.getStoredFile()
-		if direct, isDirect := stored.(*directFile); isDirect {
-			direct.waitUntilWritable()
-		}
-		return stored.readAt(make([]byte, BlockSize), 0, false)
+		_ = CheckWritable(f) // Only its duration matters here: a frozen file system still serves reads.
+		return f.getStoredFile().readAt(make([]byte, BlockSize), 0, false)
 	})
 }
 
@@ -21,11 +22,19 @@ func (f *meteredFile) getStoredFile() backendFile {
 	return f.backend
 }
 
-// waitUntilWritable blocks while the file system is frozen, which still serves reads. A write of zero
-// bytes changes nothing, not even the modification time.
-func (f *directFile) waitUntilWritable() {
-	if connection, err := f.direct.SyscallConn(); err == nil {
-		// The read of the probe reports the errors of the file.
-		_ = connection.Control(func(descriptor uintptr) { _, _ = unix.Pwrite(int(descriptor), nil, 0) })
+// CheckWritable writes zero bytes to file, which changes nothing, not even the modification time. That blocks while
+// the file system is frozen, and fails if the kernel refuses all writes. A success says nothing about the drive.
+func CheckWritable(file File) error {
+	metered := file.(*meteredFile)
+	direct, isDirect := metered.getStoredFile().(*directFile)
+	if !isDirect {
+		return nil
 	}
+	defer metered.disk.pending.begin().Add(-1)
+	connection, err := direct.direct.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := connection.Control(func(descriptor uintptr) { _, err = unix.Pwrite(int(descriptor), nil, 0) })
+	return errors.Join(controlErr, err)
 }

@@ -71,9 +71,7 @@ type Pebble struct {
 	flushCount     atomic.Uint64
 	completedFlush uint64
 
-	// directoryInfo and manifest are set by recordPaths.
-	directoryInfo fs.FileInfo
-	manifest      atomic.Pointer[manifestFile]
+	identities fileIdentities
 
 	manifestMutex sync.Mutex
 	// manualCompactions maps the context of each compactSpan in progress to its context.CancelCauseFunc.

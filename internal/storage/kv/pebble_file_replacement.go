@@ -7,76 +7,123 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"stripeseal/internal/storage/device"
 )
 
-// manifestFile identifies the manifest that Pebble appends to. info is nil if it is unknown.
-type manifestFile struct {
-	path string
-	info fs.FileInfo
+// markerPrefixes start the names of the empty files that hold the current manifest's name and the format version.
+var markerPrefixes = []string{"marker.manifest.", "marker.format-version."}
+
+// fileIdentities is the files that the store has opened or created.
+type fileIdentities struct {
+	manifestName atomic.Pointer[string]
+	// infos maps the name of a table or a manifest, or "." for the directory, to its fs.FileInfo.
+	infos sync.Map
 }
 
-func statManifest(path string) *manifestFile {
-	info, _ := os.Stat(path) // Without info, only the name is checked.
-	return &manifestFile{path: path, info: info}
+func (p *Pebble) recordIdentity(name string) {
+	// After an error, only the name is checked.
+	if info, err := os.Stat(filepath.Join(p.path, name)); err == nil {
+		p.identities.infos.Store(name, info)
+	}
 }
 
-func (m *manifestFile) isReplaced() bool {
-	current := statManifest(m.path)
-	return m.info != nil && current.info != nil && !os.SameFile(m.info, current.info)
-}
-
-// recordPaths saves the identities of the directory and the current manifest for CheckPaths.
+// recordPaths saves the identities of the directory, the current manifest and the live tables for CheckPaths.
 func (p *Pebble) recordPaths() error {
 	description, err := pebble.Peek(p.path, p.fileSystem)
 	if err != nil {
 		return err
 	}
-	p.manifest.CompareAndSwap(nil, statManifest(description.ManifestFilename))
-	p.directoryInfo, err = os.Stat(p.path)
+	p.identities.manifestName.CompareAndSwap(nil, new(filepath.Base(description.ManifestFilename)))
+	files, err := p.listRequiredFiles()
+	for _, file := range files {
+		p.recordIdentity(file.name)
+	}
 	return err
 }
 
-func (p *Pebble) handleManifestCreated(info pebble.ManifestCreateInfo) {
-	if info.Err == nil {
-		p.manifest.Store(statManifest(info.Path))
+// addIdentityHandlers makes listener keep the identities current.
+func (p *Pebble) addIdentityHandlers(listener *pebble.EventListener) {
+	listener.ManifestCreated = func(info pebble.ManifestCreateInfo) {
+		if name := filepath.Base(info.Path); info.Err == nil {
+			p.recordIdentity(name)
+			p.identities.manifestName.Store(&name)
+		}
 	}
+	listener.TableCreated = func(info pebble.TableCreateInfo) { p.recordIdentity(filepath.Base(info.Path)) }
+	listener.TableIngested = func(info pebble.TableIngestInfo) {
+		for _, table := range info.Tables {
+			p.recordIdentity(table.FileNum.String() + tableSuffix)
+		}
+	}
+	listener.ManifestDeleted = func(info pebble.ManifestDeleteInfo) { p.identities.infos.Delete(filepath.Base(info.Path)) }
+	listener.TableDeleted = func(info pebble.TableDeleteInfo) { p.identities.infos.Delete(filepath.Base(info.Path)) }
 }
 
-// CheckPaths returns an error that matches device.ErrDisplaced if the store's directory has been replaced, or
-// lacks the current manifest or a live table. Any other error means that this is unknown. The store must be open and writable.
+// CheckPaths returns an error that matches device.ErrFileReplaced if the store's directory, its current manifest, a
+// marker or a live table is deleted or replaced. Any other error means that this is unknown. The store must be open
+// and writable.
 func (p *Pebble) CheckPaths() error {
-	if info, err := os.Stat(p.path); errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, p.directoryInfo) {
-		return fmt.Errorf("%w: %s", device.ErrFileReplaced, p.path)
+	files, result := p.listRequiredFiles()
+	for _, file := range files {
+		if err := p.checkIdentity(file); !errors.Is(err, device.ErrFileReplaced) {
+			result = errors.Join(result, err)
+		} else if required, _ := p.listRequiredFiles(); slices.Contains(required, file) {
+			return err // A compaction has not removed it meanwhile.
+		}
 	}
-	if manifest := p.manifest.Load(); manifest.isReplaced() {
-		return fmt.Errorf("%w: %s", device.ErrFileReplaced, manifest.path)
-	}
-	// Only a file that is required both before and after the listing must be in it.
-	before, beforeErr := p.listRequiredFiles()
-	names, listErr := p.fileSystem.List(p.path)
-	after, afterErr := p.listRequiredFiles()
-	if err := errors.Join(beforeErr, listErr, afterErr); err != nil {
+	return errors.Join(result, p.checkMarkers())
+}
+
+// checkIdentity also compares the size of a table, since a copy onto it keeps its inode.
+func (p *Pebble) checkIdentity(file requiredFile) error {
+	path := filepath.Join(p.path, file.name)
+	recorded, isRecorded := p.identities.infos.Load(file.name)
+	switch current, err := os.Stat(path); {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
-	}
-	slices.Sort(names)
-	for _, name := range before {
-		if _, isListed := slices.BinarySearch(names, name); isListed || !slices.Contains(after, name) {
-			continue
-		}
-		// Some file systems skip entries of a directory that changes during the listing.
-		path := filepath.Join(p.path, name)
-		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w: %s", device.ErrFileReplaced, path)
-		}
+	case err != nil, isRecorded && !os.SameFile(current, recorded.(fs.FileInfo)), file.size > 0 && current.Size() != file.size:
+		return fmt.Errorf("%w: %s", device.ErrFileReplaced, path)
 	}
 	return nil
 }
 
-func (p *Pebble) listRequiredFiles() ([]string, error) {
-	names, err := p.listLiveTables()
-	return append(names, filepath.Base(p.manifest.Load().path)), err
+// checkMarkers repeats its listing, which can miss both names of a marker that Pebble is replacing.
+func (p *Pebble) checkMarkers() error {
+	const listingCount = 3
+	missing := slices.Clone(markerPrefixes)
+	for range listingCount {
+		names, err := p.fileSystem.List(p.path)
+		missing = slices.DeleteFunc(missing, func(prefix string) bool {
+			return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })
+		})
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %s*", device.ErrFileReplaced, filepath.Join(p.path, missing[0]))
+}
+
+// requiredFile is one that the next start needs. size is 0 unless it is a table.
+type requiredFile struct {
+	name string
+	size int64
+}
+
+func (p *Pebble) listRequiredFiles() ([]requiredFile, error) {
+	files := []requiredFile{{name: "."}, {name: *p.identities.manifestName.Load()}}
+	levels, err := p.database.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		file := requiredFile{name: table.BackingSSTNum.String() + tableSuffix}
+		if !table.Virtual {
+			file.size = int64(table.Size)
+		}
+		files = append(files, file)
+	}
+	return files, err
 }

@@ -6,17 +6,13 @@ import (
 	"testing"
 
 	"stripeseal/internal/storage/device"
-	"stripeseal/internal/testing/knownbug"
 )
 
 func TestCheckPathsDetectsMissingRequiredFiles(t *testing.T) {
 	replaceWithCopy := func(path string) error {
 		return errors.Join(os.Rename(path, path+".renamed"), os.CopyFS(path, os.DirFS(path+".renamed")))
 	}
-	replaceFileWithCopy := func(path string) error {
-		content, err := os.ReadFile(path)
-		return errors.Join(err, os.Rename(path, path+".renamed"), os.WriteFile(path, content, 0o600))
-	}
+	truncateFile := func(path string) error { return os.Truncate(path, 100) }
 	for _, test := range []struct {
 		pattern   string
 		change    func(path string) error
@@ -26,6 +22,8 @@ func TestCheckPathsDetectsMissingRequiredFiles(t *testing.T) {
 		{"LOCK", os.Remove, 0, nil}, {"MANIFEST-*", os.Remove, 0, device.ErrFileReplaced},
 		{"*.sst", os.Remove, 1000, device.ErrFileReplaced}, {".", replaceWithCopy, 0, device.ErrFileReplaced},
 		{"MANIFEST-*", replaceFileWithCopy, 0, device.ErrFileReplaced},
+		{"*.sst", replaceFileWithCopy, 1000, device.ErrFileReplaced}, {"*.sst", truncateFile, 1000, device.ErrFileReplaced},
+		{"marker.manifest.*", os.Remove, 0, device.ErrFileReplaced}, {"marker.format-version.*", os.Remove, 0, device.ErrFileReplaced},
 	} {
 		directory := openTestDirectory(t, device.Options{})
 		store := openTestPebble(t, directory, PebbleOptions{})
@@ -63,14 +61,22 @@ func TestCheckPathsAcceptsConcurrentCompactions(t *testing.T) {
 	requireNoError(t, err, <-result, store.Close())
 }
 
-func TestKnownBugCheckPathsMissesADeletedMarker(t *testing.T) {
-	knownbug.ExpectFailure(t, "CheckPaths returned <nil>", func(t *testing.T) {
+func TestCheckPathsDetectsTheReplacementOfANewTable(t *testing.T) {
+	for name, addTable := range map[string]func(*Pebble) error{
+		"flushed":  func(store *Pebble) error { return errors.Join(setTiles(store, 0, 1000), store.Flush()) },
+		"ingested": (*Pebble).ingestFillerTables,
+	} {
 		directory := openTestDirectory(t, device.Options{})
 		store := openTestPebble(t, directory, PebbleOptions{})
-		requireNoError(t, os.Remove(findFiles(t, directory, "marker.manifest.*")[0]))
+		requireNoError(t, addTable(store), replaceFileWithCopy(findFiles(t, directory, "*.sst")[0]))
 		if err := store.CheckPaths(); !errors.Is(err, device.ErrFileReplaced) {
-			t.Errorf("without the marker, CheckPaths returned %v", err)
+			t.Errorf("after the replacement of the %s table, CheckPaths returned %v", name, err)
 		}
 		requireNoError(t, store.Close())
-	})
+	}
+}
+
+func replaceFileWithCopy(path string) error {
+	content, err := os.ReadFile(path)
+	return errors.Join(err, os.WriteFile(path+".copy", content, 0o600), os.Rename(path+".copy", path))
 }

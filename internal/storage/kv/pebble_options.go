@@ -109,12 +109,12 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				p.recordFailure(fmt.Errorf("%w: %s is damaged", ErrCorrupt, info.Path))
 			},
-			FlushBegin:      func(pebble.FlushInfo) { p.monitorSignal.Notify() },
-			FlushEnd:        func(pebble.FlushInfo) { p.monitorSignal.Notify() },
-			CompactionEnd:   p.handleCompactionEnd,
-			ManifestCreated: p.handleManifestCreated,
+			FlushBegin:    func(pebble.FlushInfo) { p.monitorSignal.Notify() },
+			FlushEnd:      func(pebble.FlushInfo) { p.monitorSignal.Notify() },
+			CompactionEnd: p.handleCompactionEnd,
 		},
 	}
+	p.addIdentityHandlers(options.EventListener)
 	for level, size := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(size, max(size*min(ssdSize, fullScaleSSDSize)/fullScaleSSDSize, minTableSize))
 	}

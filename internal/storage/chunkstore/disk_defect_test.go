@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -65,13 +66,34 @@ func TestFileReplacedDiskOnlyServesReads(t *testing.T) {
 
 	content, err := os.ReadFile(path + ".renamed")
 	requireNoError(err, os.Remove(path), os.Remove(path+".renamed"))
-	requireDiskState(t, store, DiskFileReplaced)
+	requireDiskState(t, store, DiskReadOnly)
 	if store.GetStatus().StorageEpoch == epoch {
 		t.Error("StorageEpoch is unchanged, so no leader verifies the chunks again")
 	}
 	// The copy lacks later writes to the open file, so only a reload puts it in service.
 	requireNoError(os.WriteFile(path, content, 0o600))
-	requireDiskState(t, store, DiskFileReplaced)
+	requireDiskState(t, store, DiskReadOnly)
 	requireNoError(store.SetDisks([]DiskConfig{store.getDisks()[0].config}))
 	requireDiskState(t, store, DiskOK)
+}
+
+func TestIdleDiskThatRefusesWritesOnlyServesReads(t *testing.T) {
+	for _, operation := range []device.Operation{device.OperationWrite, device.OperationSync} {
+		runSimulation(t, 1, 1, func(n *testNode) {
+			n.start()
+			n.writeRange(0, 5)
+			n.sleep(time.Minute)
+			n.capacityDisks[0].InjectError(operation, syscall.EROFS)
+			before := n.store.GetStatus()
+			n.sleep(writeProbeInterval)
+			if during := n.store.GetStatus(); during.Disks[0].State != DiskReadOnly || during.StorageEpoch == before.StorageEpoch {
+				t.Fatalf("the status is %+v, expected a read-only disk and a new epoch", during)
+			}
+			n.requireMissingCount(makeIDs(0, 5), 5)
+			n.requireChunk(0, fullLength)
+			n.capacityDisks[0].ClearFaults()
+			n.sleep(time.Minute)
+			n.requireMissingCount(makeIDs(0, 5), 0)
+		})
+	}
 }
