@@ -47,12 +47,13 @@ groups:
           summary: "Node {{ $labels.id }} ({{ $labels.address }}) is unreachable for its peers, or flapping."
       - alert: StripesealRepairStalled
         expr: >-
-          min by (job) (min_over_time(stripeseal_cluster_degraded_segments[1h])) > 0
+          min by (job) (min_over_time(stripeseal_cluster_degraded_segments[1h])
+          + min_over_time(stripeseal_cluster_degraded_checkpoint_stripes[1h])) > 0
           and max by (job) (increase(stripeseal_cluster_written_bytes_total{kind="capacity", cause="repair"}[1h])) == 0
         for: 15m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} segments are degraded, and repair writes nothing."
+          summary: "{{ $value }} stripes are degraded, and repair writes nothing."
       - alert: StripesealDiskFailed
         expr: stripeseal_disk_failed == 1
         for: 1m

@@ -15,7 +15,8 @@ tests:
   - name: repair is stalled only once it stops writing
     interval: 1m
     input_series:
-      - {series: 'stripeseal_cluster_degraded_segments{job="cluster"}', values: 7x240}
+      - {series: 'stripeseal_cluster_degraded_segments{job="cluster"}', values: 5x240}
+      - {series: 'stripeseal_cluster_degraded_checkpoint_stripes{job="cluster"}', values: 2x240}
       - {series: 'stripeseal_cluster_written_bytes_total{job="cluster", kind="capacity", cause="repair"}', values: 0+1x120 120x120}
     alert_rule_test:
       - {eval_time: 2h, alertname: StripesealRepairStalled}
@@ -23,7 +24,7 @@ tests:
         alertname: StripesealRepairStalled
         exp_alerts:
           - exp_labels: {job: cluster, severity: critical}
-            exp_annotations: {summary: "7 segments are degraded, and repair writes nothing."}
+            exp_annotations: {summary: "7 stripes are degraded, and repair writes nothing."}
   - name: latency alerts follow the share of requests above each limit
     interval: 1m
     input_series:

@@ -22,8 +22,17 @@ type CounterRecord struct {
 	NodeCounters
 	// Retired is the sum of all earlier incarnations.
 	Retired []device.Counters `json:"retired,omitempty"`
-	// Since is the time of the first report.
+	// Since is the time of the first report. Only a program of feature level 2 reads it, in place of Baselines.
 	Since time.Time `json:"since"`
+	// Baselines is indexed like the result of GetTotals.
+	Baselines []DeviceBaseline `json:"baselines,omitempty"`
+}
+
+// DeviceBaseline is the totals of a device when they were first recorded. Its mean rate is measured from there.
+type DeviceBaseline struct {
+	Time         time.Time `json:"time"`
+	WrittenBytes int64     `json:"written_bytes,omitempty"`
+	ReadBytes    int64     `json:"read_bytes,omitempty"`
 }
 
 func combineCounters(a, b []device.Counters, combine func(a, b int64) int64) []device.Counters {
@@ -50,9 +59,24 @@ func (r CounterRecord) Merge(report NodeCounters, now time.Time) CounterRecord {
 	} else if r.Incarnation != report.Incarnation {
 		r.Retired, r.Devices = r.GetTotals(), nil
 	}
+	r.addBaselines(len(report.Devices), now)
 	report.Devices = combineCounters(r.Devices, report.Devices, func(a, b int64) int64 { return max(a, b) })
 	r.NodeCounters = report
 	return r
+}
+
+// addBaselines extends Baselines to deviceCount. The totals of a new device are zero.
+func (r *CounterRecord) addBaselines(deviceCount int, now time.Time) {
+	for index := len(r.Baselines); index < deviceCount; index++ {
+		baseline := DeviceBaseline{Time: now.UTC()}
+		if totals := r.GetTotals(); index < len(totals) {
+			for cause := range device.CauseCount {
+				baseline.WrittenBytes += totals[index].Written[cause]
+				baseline.ReadBytes += totals[index].Read[cause]
+			}
+		}
+		r.Baselines = append(slices.Clip(r.Baselines), baseline)
+	}
 }
 
 func (r CounterRecord) sumBytes() (total int64) {

@@ -133,8 +133,8 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 			output.writeCounter("cluster_written_bytes_total", "Bytes written to all drives of a kind.", written[cause.String()], "kind", string(kind), "cause", cause.String())
 		}
 	}
-	capacity := summarizeDevices(current.Nodes, status.DeviceCapacity)
-	output.writeGauge("cluster_capacity_bytes", "Usable size of the reachable capacity disks.", float64(capacity.SizeBytes))
+	capacity := current.GetCapacity()
+	output.writeGauge("cluster_capacity_bytes", "Size of the reachable capacity disks that take chunks.", float64(capacity.SizeBytes))
 	output.writeGauge("cluster_capacity_used_bytes", "Space in use on the reachable capacity disks.", float64(capacity.UsedBytes))
 	// A partial sum would look like a counter reset.
 	if !current.HasAmplification() {
@@ -165,6 +165,7 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 	output.writeFlag("cluster_expiry_paused", "Whether expiry waits for a confirmation of the time.", current.IsExpiryPaused)
 	output.writeGauge("cluster_segments", "Segments.", float64(current.SegmentCount))
 	output.writeGauge("cluster_degraded_segments", "Segments with a missing or unreachable chunk: the repair backlog.", float64(current.DegradedSegmentCount))
+	output.writeGauge("cluster_degraded_checkpoint_stripes", "Stripes of index checkpoints that lack a chunk.", float64(current.DegradedCheckpointStripeCount))
 	output.writeGauge("cluster_draining_chunks", "Chunks that remain on draining nodes.", float64(drainingChunkCount))
 }
 

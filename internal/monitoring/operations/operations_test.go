@@ -96,3 +96,18 @@ func TestPageEscapesConfiguredText(t *testing.T) {
 		t.Errorf("error is %v, and the page is:\n%s", err, page)
 	}
 }
+
+func TestPageCountsTheDrivesWithAnUnknownLife(t *testing.T) {
+	ssd := status.Device{Kind: status.DeviceSSD}
+	ratedSSD := status.Device{Kind: status.DeviceSSD, DeviceInfo: status.DeviceInfo{EnduranceBytes: 1}}
+	unratedDisk := status.Device{Kind: status.DeviceCapacity, DeviceInfo: status.DeviceInfo{SizeBytes: 1}}
+	unlistedDisk := status.Device{Kind: status.DeviceCapacity}
+	page, err := renderPage(&status.Status{Nodes: []status.Node{
+		{IsReachable: true, Devices: []status.Device{ratedSSD, unratedDisk, unlistedDisk}},
+		{Devices: []status.Device{ssd, unlistedDisk}},
+		{Node: clustermap.Node{State: clustermap.NodeRemoved}, Devices: []status.Device{ssd}},
+	}}, nil, nil, 1)
+	if err != nil || !strings.Contains(string(page), "unknown for 3 drives") {
+		t.Errorf("error is %v, and the page is:\n%s", err, page)
+	}
+}

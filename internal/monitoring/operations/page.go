@@ -56,7 +56,6 @@ var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 	"summarizeNode": func(node *status.Node, kind status.DeviceKind) deviceSummary {
 		return summarizeDevices([]status.Node{*node}, kind)
 	},
-	"summarizeDevices": summarizeDevices,
 }).Parse(pageSource))
 
 type pageData struct {
@@ -67,8 +66,9 @@ type pageData struct {
 	ServingNode clustermap.NodeID
 	Peers       []clustermap.Node
 	SortedNodes []*status.Node
-	// Drives has the drives with a rating that wear out first.
+	// Drives has the drives with a rating that wear out first. UnknownLifeCount counts those without a known rating.
 	Drives                []status.Drive
+	UnknownLifeCount      int
 	UnresponsiveNodeCount int
 }
 
@@ -115,8 +115,13 @@ func renderPage(current *status.Status, samples []sample, members []clustermap.N
 		}
 	}
 	slices.SortStableFunc(data.SortedNodes, func(a, b *status.Node) int { return cmp.Compare(getNodeRank(a), getNodeRank(b)) })
-	drives := slices.DeleteFunc(current.ListDrivesByLife(), func(drive status.Drive) bool { return drive.EnduranceBytes == 0 })
-	data.Drives = drives[:min(len(drives), maxDriveRowCount)]
+	for _, drive := range current.ListDrivesByLife() {
+		if drive.EnduranceBytes > 0 && len(data.Drives) < maxDriveRowCount {
+			data.Drives = append(data.Drives, drive)
+		} else if drive.EnduranceBytes == 0 && !drive.IsRemoved() {
+			data.UnknownLifeCount++
+		}
+	}
 	var page bytes.Buffer
 	err := pageTemplate.Execute(&page, data)
 	return page.Bytes(), err

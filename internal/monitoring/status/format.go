@@ -113,7 +113,12 @@ func (s *Status) PrintSummary(output io.Writer) error {
 	printRow(table, s.HasTileTotals, "Tiles", "%s in %v, of which %v staged", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes), bytesize.Size(s.StagedBytes))
 	s.printSlideRecords(table)
 	printRow(table, s.HasTileTotals, "Segments", "%d in %v, of which %d degraded", s.SegmentCount, bytesize.Size(s.StoredBytes), s.DegradedSegmentCount)
-	printRow(table, s.HasTileTotals, "Index checkpoints", "%v, at most %.0f s behind", bytesize.Size(s.CheckpointBytes), s.CheckpointLagSeconds)
+	degradedNote := ""
+	if count := s.DegradedCheckpointStripeCount; count > 0 {
+		degradedNote = fmt.Sprintf(", with %d degraded stripes", count)
+	}
+	printRow(table, s.HasTileTotals, "Index checkpoints", "%v, at most %.0f s behind%s",
+		bytesize.Size(s.CheckpointBytes), s.CheckpointLagSeconds, degradedNote)
 	s.printTraffic(table)
 	if progress := s.FormatRebalance(); progress != "" {
 		fmt.Fprintf(table, "Rebalance:\t%s\n", progress)

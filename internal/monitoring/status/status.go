@@ -101,6 +101,8 @@ type Status struct {
 	// UnverifiedTimeSeconds is how far the cluster time is ahead of the verified time, or behind it if negative.
 	UnverifiedTimeSeconds float64 `json:"unverified_time_seconds"`
 	IsExpiryPaused        bool    `json:"is_expiry_paused"`
+	// DegradedCheckpointStripeCount counts their stripes that lack a chunk, which DegradedSegmentCount leaves out.
+	DegradedCheckpointStripeCount int `json:"degraded_checkpoint_stripe_count"`
 	// RebalanceRemainingBytes is absent unless a rebalance is running and every shard has planned its part.
 	RebalanceRemainingBytes *int64 `json:"rebalance_remaining_bytes,omitempty"`
 
@@ -200,6 +202,6 @@ type Device struct {
 	BytesWritten BytesByCause `json:"bytes_written"`
 	BytesRead    BytesByCause `json:"bytes_read"`
 	// ProjectedLifeDays is the time until GetRatedBytes reaches EnduranceBytes, at the mean rate
-	// since the node joined. It is 0 without a rating, without traffic, or past the rating.
+	// since the drive was added. It is 0 without a rating, without traffic, or past the rating.
 	ProjectedLifeDays float64 `json:"projected_life_days,omitempty"`
 }

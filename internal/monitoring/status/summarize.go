@@ -78,7 +78,9 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 		drive.BytesRead.add(counters.Read)
 		written.add(counters.Written)
 		read.add(counters.Read)
-		drive.ProjectedLifeDays = drive.projectLifeDays(now.Sub(record.Since))
+		if index < len(record.Baselines) {
+			drive.ProjectedLifeDays = drive.projectLifeDays(record.Baselines[index], now)
+		}
 		node.Devices = append(node.Devices, drive)
 	}
 	s.Nodes = append(s.Nodes, node)
@@ -161,7 +163,10 @@ func (s *Status) addReport(report leaderReport) {
 	s.DeadBytes += report.DeadBytes
 	s.StagedBytes += report.StagedBytes
 	s.SegmentCount += report.SegmentCount
-	s.DegradedSegmentCount += report.DegradedSegmentCount
+	// A leader of feature level 2 does not report the two parts.
+	ownCount := report.DegradedSegmentCount - report.DegradedCheckpointStripeCount - report.DegradedReferenceCount
+	s.DegradedSegmentCount += min(ownCount, report.SegmentCount)
+	s.DegradedCheckpointStripeCount += report.DegradedCheckpointStripeCount
 	s.StoredBytes += report.StoredBytes
 	s.PaddingBytes += report.PaddingBytes
 	s.CheckpointBytes += report.CheckpointBytes

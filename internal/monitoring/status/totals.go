@@ -34,7 +34,7 @@ func (k KnownTotals) listUnknownFields() (names []string) {
 	}
 	if !k.HasTileTotals {
 		names = append(names, "tile_count", "live_bytes", "dead_bytes", "staged_bytes", "segment_count", "degraded_segment_count",
-			"stored_bytes", "padding_bytes", "compaction_budget_bytes", "reclaim_backlog_bytes")
+			"stored_bytes", "padding_bytes", "compaction_budget_bytes", "reclaim_backlog_bytes", "degraded_checkpoint_stripe_count")
 	}
 	if !k.HasDeviceTotals {
 		names = append(names, "capacity_bytes_written", "capacity_bytes_read", "ssd_bytes_written", "ssd_bytes_read")

@@ -6,13 +6,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/bytesize"
-	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/shard/compaction"
-	"stripeseal/internal/storage/stripe"
 )
-
-// minUsableShare is the usable part of the raw capacity below which a warning names it.
-const minUsableShare = 0.95
 
 // maxCheckpointLag leaves time for the base of a largest shard.
 const maxCheckpointLag = 10 * time.Minute
@@ -22,29 +16,12 @@ func (s *Status) addWarning(format string, arguments ...any) {
 }
 
 func (s *Status) addWarnings() {
-	var usedBytes, sizeBytes int64
 	for _, node := range s.Nodes {
 		if count := len(node.SetAside); count > 0 {
 			s.addWarning("node %d (%s) keeps damaged or old state until every group has full redundancy: %s (%d in all)", node.ID, node.Address, node.SetAside[0], count)
 		}
-		for _, drive := range node.Devices {
-			usedBytes, sizeBytes = usedBytes+drive.UsedBytes, sizeBytes+drive.SizeBytes
-		}
 	}
-	nodes := make([]clustermap.Node, len(s.Nodes))
-	for index := range s.Nodes {
-		nodes[index] = s.Nodes[index].Node
-	}
-	usableBytes := int64(float64(sizeBytes) * stripe.NewGroups(nodes).GetUsableShare())
-	if float64(usableBytes) < minUsableShare*float64(sizeBytes) {
-		s.addWarning("stripes can fill only %s of the capacity disks, because a node holds one chunk of each; spread the disks more evenly, or add large nodes", FormatPercent(usableBytes, sizeBytes))
-	}
-	if usableBytes > 0 && 100*float64(usedBytes)/float64(usableBytes) >= compaction.PressureFillPercent {
-		s.addWarning("the capacity disks are %s full; add capacity or delete tiles, because compaction may now exceed 2.0x", FormatPercent(usedBytes, usableBytes))
-	}
-	if ids := s.listNodeIDs(func(node *Node) bool { return node.IsFileSystemFull && node.State == clustermap.NodeUp }); len(ids) > 0 {
-		s.addWarning("the file systems of the capacity disks are full on %s; free space on them", formatNodeIDs(ids))
-	}
+	s.addCapacityWarnings()
 	if s.OverdueReclaimBytes > 0 {
 		s.addWarning("%v of dead tiles have been due for compaction for over the reclaim time of %v; compaction waits for new writes if the write budget is spent, "+
 			"and for a lagging checkpoint", bytesize.Size(s.OverdueReclaimBytes), s.Settings.ReclaimTime)

@@ -6,6 +6,9 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
 )
 
 const (
@@ -19,10 +22,14 @@ const (
 // GetRatedBytes returns the traffic that counts against EnduranceBytes: writes for an SSD, and reads
 // plus writes for a hard disk, whose workload rating covers both.
 func (d *Device) GetRatedBytes() int64 {
-	if d.Kind == DeviceSSD {
-		return d.BytesWritten.GetTotal()
+	return d.Kind.sumRatedBytes(d.BytesWritten.GetTotal(), d.BytesRead.GetTotal())
+}
+
+func (k DeviceKind) sumRatedBytes(writtenBytes, readBytes int64) int64 {
+	if k == DeviceSSD {
+		return writtenBytes
 	}
-	return d.BytesWritten.GetTotal() + d.BytesRead.GetTotal()
+	return writtenBytes + readBytes
 }
 
 // GetWearRatio returns the used share of the rating, or 0 without one.
@@ -36,13 +43,14 @@ func (d *Device) GetWearRatio() float64 {
 // IsWorn reports whether the drive is due for replacement.
 func (d *Device) IsWorn() bool { return d.GetWearRatio() > wornRatio }
 
-// projectLifeDays returns ProjectedLifeDays for counters that cover age.
-func (d *Device) projectLifeDays(age time.Duration) float64 {
-	ratedBytes := d.GetRatedBytes()
-	if ratedBytes == 0 || ratedBytes >= d.EnduranceBytes {
+// projectLifeDays returns ProjectedLifeDays at the mean rate from baseline to now.
+func (d *Device) projectLifeDays(baseline control.DeviceBaseline, now time.Time) float64 {
+	ratedBytes, age := d.GetRatedBytes(), now.Sub(baseline.Time)
+	addedBytes := ratedBytes - d.Kind.sumRatedBytes(baseline.WrittenBytes, baseline.ReadBytes)
+	if addedBytes <= 0 || age <= 0 || ratedBytes >= d.EnduranceBytes {
 		return 0
 	}
-	return age.Hours() / 24 * float64(d.EnduranceBytes-ratedBytes) / float64(ratedBytes)
+	return age.Hours() / 24 * float64(d.EnduranceBytes-ratedBytes) / float64(addedBytes)
 }
 
 // getLifeDays returns 0 past the rating, and infinity without a projection.
@@ -79,6 +87,12 @@ type Drive struct {
 	Name string
 	// EndDate is the day in UTC on which the drive will reach its rating, "exceeded", or a dash.
 	EndDate string
+}
+
+// IsRemoved reports whether only the counters of the drive remain.
+func (d Drive) IsRemoved() bool {
+	isListed := d.Kind == DeviceSSD || d.SizeBytes > 0 || d.Failure != "" || d.Node.IsRebuilding
+	return d.Node.State == clustermap.NodeRemoved || d.Node.IsReachable && !isListed
 }
 
 // ListDrivesByLife returns all drives. Those past their rating come first, then those with a

@@ -71,6 +71,9 @@ type Report struct {
 	OverdueReclaimBytes int64 `json:"overdue_reclaim_bytes,omitempty"`
 	// DegradedSegmentCount counts the segments with a chunk that is missing or unreachable.
 	DegradedSegmentCount int `json:"degraded_segment_count"`
+	// These are its parts that SegmentCount leaves out: stripes of checkpoints, and segments of other shards.
+	DegradedCheckpointStripeCount int `json:"degraded_checkpoint_stripe_count,omitempty"`
+	DegradedReferenceCount        int `json:"degraded_reference_count,omitempty"`
 	// RebalanceRemainingBytes is what a requested rebalance still writes. It is nil until the leader has planned it.
 	RebalanceRemainingBytes *int64 `json:"rebalance_remaining_bytes,omitempty"`
 	// DrainingChunkCount counts the chunks that are still on each draining node, or that an open write may put there.
@@ -202,6 +205,11 @@ func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, cluster
 	*report.VerifiedChunkMargin = min(*report.VerifiedChunkMargin, margin-unverifiedCount)
 	if margin < layout.ParityCount {
 		report.DegradedSegmentCount++
+		if counted.OwnerShard != 0 {
+			report.DegradedReferenceCount++
+		} else if isPart {
+			report.DegradedCheckpointStripeCount++
+		}
 	}
 	if !counted.IsReferenced() {
 		margin = max(margin, 0) // Only the last checkpoint needs the segment, so its loss makes no tile unreadable.

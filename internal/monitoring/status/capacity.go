@@ -1,0 +1,51 @@
+package status
+
+import (
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/compaction"
+	"stripeseal/internal/storage/stripe"
+)
+
+// minUsableShare is the usable part of the raw capacity below which a warning names it.
+const minUsableShare = 0.95
+
+// Capacity is the space of the capacity disks that have been reported.
+type Capacity struct {
+	// SizeBytes is that of the disks that take chunks. UsedBytes includes what drains have yet to move to them.
+	SizeBytes, UsedBytes int64
+}
+
+// GetCapacity leaves out lost nodes, even if they answer.
+func (s *Status) GetCapacity() (capacity Capacity) {
+	for _, node := range s.Nodes {
+		if node.isLost() {
+			continue
+		}
+		for _, drive := range node.Devices {
+			capacity.UsedBytes += drive.UsedBytes
+			if !node.IsDraining && drive.DrainingChunkCount == nil {
+				capacity.SizeBytes += drive.SizeBytes
+			}
+		}
+	}
+	return capacity
+}
+
+func (s *Status) addCapacityWarnings() {
+	capacity := s.GetCapacity()
+	usedBytes, sizeBytes := capacity.UsedBytes, capacity.SizeBytes
+	nodes := make([]clustermap.Node, len(s.Nodes))
+	for index := range s.Nodes {
+		nodes[index] = s.Nodes[index].Node
+	}
+	usableBytes := int64(float64(sizeBytes) * stripe.NewGroups(nodes).GetUsableShare())
+	if float64(usableBytes) < minUsableShare*float64(sizeBytes) {
+		s.addWarning("stripes can fill only %s of the capacity disks, because a node holds one chunk of each; spread the disks more evenly, or add large nodes", FormatPercent(usableBytes, sizeBytes))
+	}
+	if usableBytes > 0 && 100*float64(usedBytes)/float64(usableBytes) >= compaction.PressureFillPercent {
+		s.addWarning("the capacity disks are %s full; add capacity or delete tiles, because compaction may now exceed 2.0x", FormatPercent(usedBytes, usableBytes))
+	}
+	if ids := s.listNodeIDs(func(node *Node) bool { return node.IsFileSystemFull && node.State == clustermap.NodeUp }); len(ids) > 0 {
+		s.addWarning("the file systems of the capacity disks are full on %s; free space on them", formatNodeIDs(ids))
+	}
+}
