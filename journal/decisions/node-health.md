@@ -34,6 +34,7 @@ of five nodes, and `scheduleRepair` skips a segment that looks unreadable. So a 
   discards all heartbeats, so it had no reports at all. An outage now counts only on positive evidence that most nodes work.
 - Waiting 3 s before every verdict: a flapping control leader lost its leadership first, regained it, and started again.
 - I expected the real MTU fault to end in a verdict. The node's heartbeats stopped arriving instead, and it was lost without evidence. `status` now also uses the node's own failed probes.
+- "No verdict means no problem": the tester cut large messages between two halves. Nobody was credible, all reads failed, and the health was `ok`. `status` now reports failing links without assigning blame.
 - Marking a node down disabled relayed reads of its chunks, so a demotion could make tiles unreadable (`TestChunksOfDemotedNodesAreReadIfNeeded`).
 
 ## For slow nodes and devices

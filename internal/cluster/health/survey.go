@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -72,17 +73,36 @@ func (s Survey) FindFault(id clustermap.NodeID) clustermap.Demotion {
 
 // describeAccusers returns "" unless over half of the node's observers accuse it, and are credible by mask.
 func (s Survey) describeAccusers(id clustermap.NodeID, isAccusation func(Observation) bool, mask uint32) string {
-	var accusers []string
-	cause, reports := "", s.reports[id-1]
+	var accusations []report
+	reports := s.reports[id-1]
 	for _, received := range reports {
 		if isAccusation(received.Observation) && s.isCredible(received, mask) {
-			accusers, cause = append(accusers, fmt.Sprint(received.observer)), received.Error
+			accusations = append(accusations, received)
 		}
 	}
-	if len(accusers) < minAccuserCount || 2*len(accusers) <= len(reports) {
+	if len(accusations) < minAccuserCount || 2*len(accusations) <= len(reports) {
 		return ""
 	}
-	return fmt.Sprintf("%d of its %d peers (IDs %s): %s", len(accusers), len(reports), strings.Join(accusers, ", "), cause)
+	return describeObservers(accusations, len(reports))
+}
+
+func describeObservers(failed []report, observerCount int) string {
+	ids := make([]string, len(failed))
+	for index, received := range failed {
+		ids[index] = fmt.Sprint(received.observer)
+	}
+	return fmt.Sprintf("%d of its %d peers (IDs %s): %s", len(ids), observerCount, strings.Join(ids, ", "), failed[0].Error)
+}
+
+// DescribeFailingLinks names the observers whose probes of the node with id all fail, whoever is at fault, or returns
+// "". isWidespread means that they are at least half of its observers, as on both sides of a cut through the cluster.
+func (s Survey) DescribeFailingLinks(id clustermap.NodeID) (description string, isWidespread bool) {
+	reports := s.reports[id-1]
+	failing := slices.DeleteFunc(slices.Clone(reports), func(received report) bool { return !received.isFailing() })
+	if len(failing) == 0 {
+		return "", false
+	}
+	return describeObservers(failing, len(reports)), len(failing) >= minAccuserCount && 2*len(failing) >= len(reports)
 }
 
 // IsObserved reports whether any peer has probed the node with id.

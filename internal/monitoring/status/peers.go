@@ -25,6 +25,7 @@ func (s *Status) addObservedFaults(v *view) {
 		case !node.IsReachable || node.IsDemoted():
 		case node.State == clustermap.NodeUp:
 			node.Demotion = survey.FindFault(node.ID)
+			node.FailingLinks, node.isPartitioned = survey.DescribeFailingLinks(node.ID)
 		default:
 			node.Demotion = health.FindOwnFault(v.nodes[index].Observations)
 		}
@@ -46,6 +47,14 @@ func (s *Status) addDemotionWarnings() {
 	}
 	if len(ids) > maxNamedCount {
 		s.addWarning("unreachable or flapping: %s (%d in all)", formatNodeIDs(ids), len(ids))
+	}
+}
+
+// addLinkWarning names the first node whose failing links do not lower the health.
+func (s *Status) addLinkWarning() {
+	ids := s.listNodeIDs(func(node *Node) bool { return node.FailingLinks != "" && !node.isPartitioned })
+	if len(ids) > 0 {
+		s.addWarning("some links to %s fail; node %d cannot be reached by %s", formatNodeIDs(ids), ids[0], s.getNode(ids[0]).FailingLinks)
 	}
 }
 

@@ -149,6 +149,9 @@ type Node struct {
 	IsReachable  bool `json:"is_reachable"`
 	LeaderCount  int  `json:"leader_count"`
 	ReplicaCount int  `json:"replica_count"`
+	// FailingLinks and isPartitioned are the results of health.Survey.DescribeFailingLinks.
+	FailingLinks  string `json:"failing_links,omitempty"`
+	isPartitioned bool
 	// DrainingChunkCount is the number of chunks that remain on a draining node.
 	DrainingChunkCount int `json:"draining_chunk_count"`
 	// IsDrained reports a draining node that holds no replica and no chunk.

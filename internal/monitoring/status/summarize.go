@@ -220,6 +220,8 @@ func (s *Status) checkNodes(v *view) {
 			problem = "does not answer"
 		case !report.isInService():
 			problem = "is out of service, because its SSD is " + report.DeviceInfos[0].Failure
+		case node.isPartitioned:
+			problem = "cannot be reached by " + node.FailingLinks
 		case report.IsStopping:
 			problem = "is shutting down"
 		case node.State != clustermap.NodeUp:

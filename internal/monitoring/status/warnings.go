@@ -36,6 +36,7 @@ func (s *Status) addWarnings() {
 		s.addWarning("audit records wait in the memory of %s: %s", formatNodeIDs(ids), s.getNode(ids[0]).AuditFailure)
 	}
 	s.addDemotionWarnings()
+	s.addLinkWarning()
 	s.addSSDFillWarnings()
 	s.addDeviceWarnings()
 	s.addWearWarnings()

@@ -198,6 +198,35 @@ func TestNodeThatBlamesItsPeersDemotesOnlyItself(t *testing.T) {
 	})
 }
 
+func TestFailingLinksAreReportedWithoutADemotion(t *testing.T) {
+	t.Parallel()
+	var groups [2][]string
+	configure := func(config *node.Config) {
+		config.Transport = probeFilter{config.Transport, func(address string) error {
+			for side, group := range groups {
+				if slices.Contains(group, config.Location.Address) && slices.Contains(groups[1-side], address) {
+					return rpc.ErrConnectionLost
+				}
+			}
+			return nil
+		}}
+	}
+	runTrial(t, simcluster.Options{NodeCount: 10, Configure: configure}, func(r *trial) {
+		for _, step := range []struct {
+			groupSize int
+			expected  status.Health
+		}{{1, status.HealthOK}, {5, status.HealthDegraded}} {
+			groups = [2][]string{r.GetAddresses()[:step.groupSize], r.GetAddresses()[10-step.groupSize:]}
+			r.requireThroughout(detectionTime, r.findDemotion)
+			current := r.GetStatus()
+			text := strings.Join(slices.Concat(current.Problems, current.Warnings), "; ")
+			if current.Health != step.expected || !strings.Contains(text, "cannot be reached by") {
+				r.Fatalf("with a cut between %v, the health is %s with %q, expected %s", groups, current.Health, text, step.expected)
+			}
+		}
+	})
+}
+
 // probeFilter fails the probes for whose address getError returns an error.
 type probeFilter struct {
 	rpc.Transport
