@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
@@ -84,26 +85,46 @@ func (p *process) openCapacityDirectory(config DiskFileConfig, previous device.D
 	options := p.getDeviceOptions(device.ThrottleHDD, counters)
 	// Reads count against a hard disk's rating, so they must outlast a crash like writes.
 	options.OnRead = options.OnWrite
-	var opened *device.Directory
-	result := make(chan error, 1)
+	path, result := filepath.Dir(config.Path), make(chan error, 1)
+	var responded sched.Event
 	go func() {
-		_, err := statPath(filepath.Dir(config.Path))
-		if err == nil || config.MayFormat && !config.IsOffline {
-			opened, err = device.OpenDirectory(filepath.Dir(config.Path), options)
+		var err error
+		if _, statErr := statPath(path); statErr != nil && config.MayFormat && !config.IsOffline {
+			_, err = device.OpenDirectory(path, options)
 		}
+		responded.Set()
 		result <- err
 	}()
-	err := device.ErrHung
+	directory, isOpen := previous.(*device.Directory)
+	if late, isLate := previous.(lateDirectory); isLate {
+		directory, isOpen = late.Directory, true
+	}
+	// The file of an open one may be in use, and keeps counting there.
+	if !isOpen {
+		directory = device.NewDirectory(path, options)
+	}
 	select {
-	case err = <-result:
+	case err := <-result:
+		if err != nil && !isOpen {
+			return unopenedDisk{err: err, counters: counters}
+		}
+		return directory
 	case <-time.After(device.HangTimeout):
+		return lateDirectory{directory, &responded}
 	}
-	if _, isOpen := previous.(*device.Directory); isOpen {
-		return previous // Its file may be in use, and keeps counting there.
-	} else if err != nil {
-		return unopenedDisk{err: err, counters: counters}
+}
+
+// lateDirectory is a capacity disk that opens no file until its mount has responded.
+type lateDirectory struct {
+	*device.Directory
+	responded *sched.Event
+}
+
+func (d lateDirectory) Open(name string) (device.File, error) {
+	if !d.responded.IsSet() {
+		return nil, device.ErrHung
 	}
-	return opened
+	return d.Directory.Open(name)
 }
 
 // scrubIndex verifies the index once a day. The store reports damage to its OnFailure.

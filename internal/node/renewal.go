@@ -81,7 +81,7 @@ func (r *renewer) serve() {
 
 func (r *renewer) start() {
 	if r.tlsConfigs.RPC != nil {
-		go r.watchKeyFiles()
+		go r.watchKeyFiles(time.Tick(keyFileCheckInterval))
 	}
 }
 
@@ -135,17 +135,19 @@ func (r *renewer) installCertificate(accessKey, certificate string) (none struct
 }
 
 // watchKeyFiles loads the key pairs whenever their files have changed. A pair that is invalid, as one is
-// between the writes of its two files, leaves the present one in use.
-func (r *renewer) watchKeyFiles() {
-	var loadedTimes []time.Time
-	for range time.Tick(keyFileCheckInterval) {
+// between the writes of its two files, leaves the present one in use. It is tried again at each of ticks, because
+// its permissions can change, or its validity begin, without a new modification time.
+func (r *renewer) watchKeyFiles(ticks <-chan time.Time) {
+	var loadedTimes, failedTimes []time.Time
+	for range ticks {
 		r.mutex.Lock()
 		files := r.tlsConfigs.keyPairs.Load().files
 		if times := files.getModificationTimes(); !slices.Equal(times, loadedTimes) {
-			loadedTimes = times
 			if pairs, err := files.loadKeyPairs(r.tlsConfigs.RPC.RootCAs, getHost(r.config.Address)); err == nil {
 				r.tlsConfigs.keyPairs.Store(pairs)
-			} else {
+				loadedTimes = times
+			} else if !slices.Equal(times, failedTimes) {
+				failedTimes = times
 				r.logger.Warn("cannot load the changed certificates; the earlier ones stay in use", "error", err)
 			}
 		}

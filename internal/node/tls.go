@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,8 +47,8 @@ type TLSConfigs struct {
 type keyPairs struct {
 	files    TLSFiles
 	node, s3 tls.Certificate
-	// root has issued node.
-	root *x509.Certificate
+	// nodeChain leads from the certificate of node to its root. s3Chain is the content of S3CertificateFile.
+	nodeChain, s3Chain []*x509.Certificate
 }
 
 func (c TLSConfigs) getExpiries() map[string]time.Time {
@@ -62,15 +63,19 @@ func (c TLSConfigs) listCertificates() (certificates []status.Certificate) {
 	if c.keyPairs == nil {
 		return nil
 	}
-	add := func(name string, loaded *x509.Certificate) {
-		certificates = append(certificates, status.Certificate{Name: name, ExpiresAt: loaded.NotAfter, IsExpiring: authority.IsExpiring(loaded)})
+	addEarliest := func(name string, loaded []*x509.Certificate) {
+		if len(loaded) > 0 {
+			earliest := slices.MinFunc(loaded, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+			isExpiring := slices.ContainsFunc(loaded, authority.IsExpiring)
+			certificates = append(certificates, status.Certificate{Name: name, ExpiresAt: earliest.NotAfter, IsExpiring: isExpiring})
+		}
 	}
 	pairs := c.keyPairs.Load()
-	add("node", pairs.node.Leaf)
-	add("ca", pairs.root)
-	if pairs.files.S3CertificateFile != "" {
-		add("s3", pairs.s3.Leaf)
-	}
+	rootIndex := len(pairs.nodeChain) - 1
+	addEarliest("node", pairs.nodeChain[:1])
+	addEarliest("intermediate", pairs.nodeChain[1:max(rootIndex, 1)])
+	addEarliest("ca", pairs.nodeChain[rootIndex:])
+	addEarliest("s3", pairs.s3Chain)
 	return certificates
 }
 
@@ -119,7 +124,10 @@ func (f TLSFiles) loadKeyPairs(roots *x509.CertPool, host string) (*keyPairs, er
 		return nil, err
 	}
 	if f.S3CertificateFile != "" {
-		if pairs.s3, err = tls.LoadX509KeyPair(f.S3CertificateFile, f.S3KeyFile); err != nil {
+		if pairs.s3, err = tls.LoadX509KeyPair(f.S3CertificateFile, f.S3KeyFile); err == nil {
+			pairs.s3Chain, err = x509.ParseCertificates(slices.Concat(pairs.s3.Certificate...))
+		}
+		if err != nil {
 			return nil, fmt.Errorf("load tls.s3_certificate_file and tls.s3_key_file: %w", err)
 		}
 	}
@@ -143,7 +151,7 @@ func (p *keyPairs) setNodeKeyPair(keyPair tls.Certificate, roots *x509.CertPool,
 	if err != nil {
 		return fmt.Errorf("tls.certificate_file must be valid under tls.ca_file as a client and as the server %s: %w", host, err)
 	}
-	p.node, p.root = keyPair, chain[len(chain)-1]
+	p.node, p.nodeChain = keyPair, chain
 	if p.files.S3CertificateFile == "" {
 		p.s3 = keyPair
 	}

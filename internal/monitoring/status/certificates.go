@@ -7,7 +7,7 @@ import (
 
 // Certificate describes one that a node has loaded.
 type Certificate struct {
-	// Name is "node", "s3" or "ca".
+	// Name is "node", "intermediate", "ca", or "s3" for the whole chain of the S3 port.
 	Name      string    `json:"name"`
 	ExpiresAt time.Time `json:"expires_at"`
 	// IsExpiring is authority.IsExpiring.
@@ -18,6 +18,7 @@ type Certificate struct {
 func (s *Status) addCertificateWarnings() {
 	for _, kind := range []struct{ name, remedy string }{
 		{"node", "run `stripeseal renew`"}, {"s3", "replace s3_certificate_file and s3_key_file"}, {"ca", "it cannot be renewed in place"},
+		{"intermediate", "replace certificate_file and key_file with a chain that has a later one"},
 	} {
 		var expiries []time.Time
 		ids := s.listNodeIDs(func(node *Node) bool {

@@ -37,6 +37,8 @@ type capacityDisk struct {
 	discardSignal, drainSignal sched.Signal
 	stopped, closed            sched.Event
 	readErrorCount             atomic.Int32
+	// isSetOffline means that a later DiskConfig has IsOffline.
+	isSetOffline atomic.Bool
 	// failedProbeCount counts the calls of repairLabel since the last successful probe.
 	failedProbeCount atomic.Int32
 	// defect is the last known result of checkDefect, which alone uses writeProbedAt.

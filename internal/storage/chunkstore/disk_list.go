@@ -112,6 +112,7 @@ func (s *Store) applyDisks(configs []DiskConfig) error {
 	s.deferredConfigs = deferredConfigs
 	for index, config := range configs {
 		if config.IsOffline {
+			disks[index].isSetOffline.Store(true)
 			disks[index].fail(errOffline)
 			disks[index].waitForClose()
 		}

@@ -289,6 +289,10 @@ func (o *diskOpening) startDisk() {
 	}
 	if err != nil {
 		d.fail(err)
+		// A hung inspection has its own retry.
+		if d.file == nil && !d.config.IsOffline && d.hungInspection == nil {
+			d.store.config.Scheduler.Go(d.waitForFile)
+		}
 		return
 	}
 	d.startService(o.table, o.formatSize > 0 || o.rebuildReason != nil, append(o.suspects, d.loadDamaged()...))

@@ -47,10 +47,15 @@ func OpenDirectory(path string, options Options) (*Directory, error) {
 	if err := makeDirectory(path); err != nil {
 		return nil, err
 	}
+	return NewDirectory(path, options), nil
+}
+
+// NewDirectory returns the Disk at path, which may not exist yet. It does no I/O.
+func NewDirectory(path string, options Options) *Directory {
 	files := &directoryBackend{path: path, isVolatile: options.IsVolatile, isExclusive: options.IsExclusive, writeCaches: map[string]*writeCache{}}
 	directory := &Directory{files: files, getSpace: files.getSpace, meteredDisk: meteredDisk{meter: &meter{throttle: options.Throttle, onWrite: options.OnWrite, onRead: options.OnRead}, scheduler: sched.Real{}, backend: files}}
 	directory.setCounters(options.InitialCounters)
-	return directory, nil
+	return directory
 }
 
 // makeDirectory durably creates path and its missing parents.
