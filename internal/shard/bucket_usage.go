@@ -18,6 +18,11 @@ const (
 	usageSlicePause = 250 * time.Microsecond
 )
 
+// UploadUsageName is an entry of a UsageByBucket that is no bucket. Its Bytes are a shard's live bytes without the
+// sizes of its objects. Over all shards, the pieces of large objects cancel those sizes, which leaves the uploads.
+// Its TileCount counts the shards, because a leader of feature level 2 adds no such entry.
+const UploadUsageName = tile.UploadsSuffix
+
 // BucketUsage is the objects of one bucket, and the size of their contents.
 type BucketUsage struct {
 	TileCount int64 `json:"tile_count"`
@@ -44,9 +49,12 @@ func (s *Service) AddUsage(sum UsageByBucket, id clustermap.ShardID, keys tile.R
 	if current := hosted.state.GetRangeState(); current.Phase != state.PhaseActive || current.Keys != keys || !hosted.state.IsUsageComplete() {
 		return false
 	}
+	uploadBytes := hosted.state.GetTotals().LiveBytes
 	for bucket, usage := range hosted.state.VisitUsage {
+		uploadBytes -= usage.Bytes
 		sum.Add(bucket, BucketUsage{TileCount: usage.TileCount, Bytes: usage.Bytes})
 	}
+	sum.Add(UploadUsageName, BucketUsage{TileCount: 1, Bytes: uploadBytes})
 	return true
 }
 

@@ -124,6 +124,9 @@ func (s *Status) PrintSummary(output io.Writer) error {
 		fmt.Fprintf(table, "Rebalance:\t%s\n", progress)
 	}
 	fmt.Fprintf(table, "Feature level:\t%s\n", s.FormatLevel())
+	if s.UploadBytes != nil && *s.UploadBytes > 0 {
+		fmt.Fprintf(table, "Uploads:\t%v of the tiles' bytes are open uploads and part tables\n", bytesize.Size(*s.UploadBytes))
+	}
 	if s.AuditLogBytes != nil {
 		fmt.Fprintf(table, "Audit log:\t%v\n", bytesize.Size(*s.AuditLogBytes))
 	}

@@ -119,6 +119,9 @@ type Status struct {
 	// Buckets is ordered by name. It and AuditLogBytes are nil unless the usage of every shard is known.
 	Buckets       []Bucket `json:"buckets"`
 	AuditLogBytes *int64   `json:"audit_log_bytes"`
+	// UploadBytes is the part of LiveBytes that is in no object: open uploads, pieces that are not collected yet, and
+	// the part tables of large objects. It is nil if unknown.
+	UploadBytes *int64 `json:"upload_bytes"`
 
 	Nodes []Node `json:"nodes"`
 }

@@ -110,7 +110,7 @@ func (v *view) listUsageTargets() (targets []usageTarget) {
 	return targets
 }
 
-// addUsage sets Buckets and AuditLogBytes, if every shard's usage is known.
+// addUsage sets Buckets, AuditLogBytes and UploadBytes, if every shard's usage is known.
 func (c *collector) addUsage(ctx context.Context, summary *Status, observed *view) {
 	if !summary.HasTileTotals {
 		return
@@ -120,6 +120,9 @@ func (c *collector) addUsage(ctx context.Context, summary *Status, observed *vie
 		return
 	}
 	summary.AuditLogBytes = new(sum[tile.AuditBucket].Bytes)
+	if uploads := sum[shard.UploadUsageName]; uploads.TileCount == int64(summary.ShardCount) {
+		summary.UploadBytes = new(max(uploads.Bytes, 0))
+	}
 	summary.Buckets = make([]Bucket, 0, len(observed.clusterMap.Buckets))
 	for _, name := range slices.Sorted(maps.Keys(observed.clusterMap.Buckets)) {
 		summary.Buckets = append(summary.Buckets, Bucket{Name: name, BucketUsage: sum[name]})

@@ -1,10 +1,12 @@
 package simtest
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/testing/simcluster"
@@ -26,5 +28,30 @@ func TestRepairBacklogCountsEachSegmentOnce(t *testing.T) {
 			r.Fatalf("in %d shards, %d of %d segments and %d checkpoint stripes are degraded",
 				current.ShardCount, current.DegradedSegmentCount, current.SegmentCount, current.DegradedCheckpointStripeCount)
 		}
+	})
+}
+
+func TestBytesOfOpenUploadsAreReportedSeparately(t *testing.T) {
+	t.Parallel()
+	const partSize, maxMetadataSize = 1 << 20, 1 << 10
+	runTrial(t, simcluster.Options{ShardCount: 4}, func(r *trial) {
+		requireUploadBytes := func(expected int64) {
+			current := r.WaitForStatus("upload_bytes", time.Minute, func(current *status.Status) bool { return current.UploadBytes != nil })
+			actual := *current.UploadBytes
+			if actual < expected || actual > expected+maxMetadataSize || current.LiveBytes != actual+current.Buckets[0].Bytes {
+				r.Fatalf("upload_bytes is %d of %d live bytes, expected %d", actual, current.LiveBytes, expected)
+			}
+		}
+		r.putSlide("slide", 20)
+		connected := r.observer.client
+		uploadID, err := connected.CreateUpload(background, simcluster.Bucket, "large", client.Attributes{})
+		r.Require(err)
+		source := client.Object{Key: "large", Content: bytes.NewReader(make([]byte, partSize))}
+		part, err := connected.UploadPart(background, simcluster.Bucket, uploadID, 1, source)
+		r.Require(err)
+		requireUploadBytes(partSize)
+		_, err = connected.CompleteUpload(background, simcluster.Bucket, "large", uploadID, []client.Part{part}, client.Attributes{}, client.Condition{})
+		r.Require(err)
+		requireUploadBytes(0)
 	})
 }
