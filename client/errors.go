@@ -55,7 +55,9 @@ func convertError(err error) error {
 		return denial(failure.Message)
 	case protocol.StatusFull:
 		return newRefusal(ErrFull, failure.Message)
-	case protocol.StatusOverloaded, protocol.StatusDelayed, protocol.StatusRateLimited:
+	case protocol.StatusRateLimited:
+		return newRefusal(ErrRateLimited, failure.Message)
+	case protocol.StatusOverloaded, protocol.StatusDelayed:
 		return newRefusal(ErrOverloaded, failure.Message)
 	default:
 		return newRefusal(ErrUnavailable, failure.Message)

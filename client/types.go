@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/md5"
 	"errors"
+	"fmt"
 	"time"
 
 	"stripeseal/internal/cluster/router"
@@ -44,6 +45,8 @@ var (
 	ErrFull = errors.New("cluster is full")
 	// ErrOverloaded means that disks or queues are saturated.
 	ErrOverloaded = errors.New("cluster is overloaded")
+	// ErrRateLimited means that the credential has exceeded its read rate. It also matches ErrOverloaded.
+	ErrRateLimited = fmt.Errorf("%w for this credential", ErrOverloaded)
 	// ErrUnavailable means that too few nodes are reachable.
 	ErrUnavailable = errors.New("too few nodes are reachable")
 	// ErrUnknownOutcome means that a write may have been applied. It can never replace the effect

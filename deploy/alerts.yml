@@ -71,6 +71,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The capacity disks are {{ $value | humanizePercentage }} full."
+      - alert: StripesealSSDSpaceLow
+        expr: max by (job, id, address) (stripeseal_cluster_node_ssd_low) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The SSD of node {{ $labels.id }} ({{ $labels.address }}) is full or nearly full."
+      - alert: StripesealFileSystemFull
+        expr: max by (job, id, address) (stripeseal_cluster_node_file_system_full) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The file systems of the capacity disks of node {{ $labels.id }} ({{ $labels.address }}) are full."
       - alert: StripesealStagingFilling
         expr: stripeseal_journal_used_bytes / stripeseal_journal_capacity_bytes > 0.8
         for: 10m

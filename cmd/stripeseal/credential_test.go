@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -51,4 +53,12 @@ func TestReadsBeyondTheRateGetSlowDown(t *testing.T) {
 		t.Errorf("the last read returned %v, expected SlowDown with the rate", err)
 	}
 	requireNoError(t, getTile(admin))
+	var metrics string
+	for _, member := range cluster.Nodes {
+		metrics += waitForStatusCode(t, http.StatusOK, nil, member.S3Endpoint+"/_stripeseal/metrics", cluster.AccessKey, cluster.SecretKey)
+	}
+	requireSubstring(t, metrics, `stripeseal_s3_requests_total{method="GET",outcome="rate_limited"} 1`)
+	if sample := regexp.MustCompile(`.*"overloaded"} [1-9].*`).FindString(metrics); sample != "" {
+		t.Errorf("a read beyond the rate counts as an overload: %s", sample)
+	}
 }

@@ -22,10 +22,11 @@ const (
 	outcomeOverloaded
 	outcomeUnavailable
 	outcomeUnknown
+	outcomeRateLimited
 )
 
 var (
-	outcomeNames = [...]string{"ok", "not_found", "invalid", "denied", "full", "overloaded", "unavailable", "unknown_outcome"}
+	outcomeNames = [...]string{"ok", "not_found", "invalid", "denied", "full", "overloaded", "unavailable", "unknown_outcome", "rate_limited"}
 	// countedMethods ends with the name of all other methods.
 	countedMethods = [...]string{http.MethodGet, http.MethodPut, http.MethodHead, http.MethodDelete, http.MethodPost, "OTHER"}
 )
@@ -53,6 +54,8 @@ func classifyError(err error) outcome {
 		return outcomeDenied
 	case response.Status != http.StatusServiceUnavailable:
 		return outcomeInvalid
+	case errors.Is(err, client.ErrRateLimited):
+		return outcomeRateLimited
 	case response.Code == "SlowDown":
 		return outcomeOverloaded
 	case errors.Is(err, client.ErrFull):

@@ -116,10 +116,7 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 	for _, node := range current.Nodes {
 		stateCounts[node.State]++
 		drainingChunkCount += node.DrainingChunkCount
-		if node.State != clustermap.NodeRemoved {
-			output.writeFlag("cluster_node_demoted", "Whether a node is unreachable or flapping.", node.IsDemoted(),
-				"id", strconv.Itoa(int(node.ID)), "address", node.Address, "fault", string(node.Demotion.Fault))
-		}
+		collectNodeConditions(output, &node)
 	}
 	for state, count := range stateCounts {
 		output.writeGauge("cluster_nodes", "Nodes by their state in the cluster map.", float64(count), "state", string(state))
@@ -167,6 +164,19 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 	output.writeGauge("cluster_degraded_segments", "Segments with a missing or unreachable chunk: the repair backlog.", float64(current.DegradedSegmentCount))
 	output.writeGauge("cluster_degraded_checkpoint_stripes", "Stripes of index checkpoints that lack a chunk.", float64(current.DegradedCheckpointStripeCount))
 	output.writeGauge("cluster_draining_chunks", "Chunks that remain on draining nodes.", float64(drainingChunkCount))
+}
+
+// collectNodeConditions writes the cluster metrics that name a node.
+func collectNodeConditions(output metricWriter, node *status.Node) {
+	if node.State == clustermap.NodeRemoved {
+		return
+	}
+	labels := []string{"id", strconv.Itoa(int(node.ID)), "address", node.Address}
+	output.writeFlag("cluster_node_ssd_low", "Whether a node's SSD is full or nearly full.", node.SSDFill != "", labels...)
+	output.writeFlag("cluster_node_file_system_full", "Whether the file systems of a node's capacity disks are full.",
+		node.IsFileSystemFull && node.State == clustermap.NodeUp, labels...)
+	output.writeFlag("cluster_node_demoted", "Whether a node is unreachable or flapping.", node.IsDemoted(),
+		append(labels, "fault", string(node.Demotion.Fault))...)
 }
 
 // deviceSummary describes the drives of one kind.

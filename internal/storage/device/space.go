@@ -31,7 +31,7 @@ func querySpace(statfs func(*unix.Statfs_t) error) (Space, error) {
 		return Space{Total: unlimitedSpace, Free: unlimitedSpace}, nil
 	}
 	return Space{
-		Total: int64(stats.Blocks * uint64(stats.Bsize)), Free: int64(stats.Bavail * uint64(stats.Bsize)),
+		Total: int64(stats.Blocks * getFragmentSize(&stats)), Free: int64(stats.Bavail * getFragmentSize(&stats)),
 		IsOutOfInodes: stats.Files > 0 && stats.Ffree < minFreeInodeCount,
 	}, nil
 }

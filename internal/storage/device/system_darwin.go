@@ -35,3 +35,5 @@ func punchHole(file *os.File, offset, length int64) error {
 }
 
 func sleepPrecisely(duration time.Duration) { time.Sleep(duration) }
+
+func getFragmentSize(stats *unix.Statfs_t) uint64 { return uint64(stats.Bsize) }

@@ -36,3 +36,6 @@ func punchHole(file *os.File, offset, length int64) error {
 	}
 	return err
 }
+
+// getFragmentSize returns the unit of the block counts of stats. Bsize is only the preferred size of a transfer.
+func getFragmentSize(stats *unix.Statfs_t) uint64 { return uint64(stats.Frsize) }
