@@ -28,6 +28,9 @@ func (w *tileWriter) deleteLocalities(sender caller, request *protocol.DeleteLoc
 			return nil, err
 		}
 		response = &protocol.DeleteLocalitiesResponse{}
+		w.recentDeletes.restoreSliceEnd(request.ID, &result, func(keys []string) codec.Encodable {
+			return describeLocalitySlice(request.LocalityPrefixes, keys)
+		})
 		err = decodeSliceEnd(request.ID, result, response.Decode)
 		response.DeletedCount = result.DeletedCount
 		return response, err

@@ -30,6 +30,7 @@ func (w *tileWriter) deletePrefix(sender caller, request *protocol.DeletePrefixR
 		return nil, err
 	}
 	response = &protocol.DeletePrefixResponse{}
+	w.recentDeletes.restoreSliceEnd(request.ID, &result, describePrefixSlice)
 	err = decodeSliceEnd(request.ID, result, response.Decode)
 	response.DeletedCount = result.DeletedCount
 	return response, err

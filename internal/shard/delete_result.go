@@ -16,7 +16,7 @@ import (
 
 // errUnknownSliceEnd makes the outcome of the call unknown to a sender that has lost a response.
 var errUnknownSliceEnd = protocol.NewError(protocol.StatusFenceExpired,
-	"a response of the prefix delete was lost, and without feature level 3 a new leader cannot continue after it")
+	"a response of the prefix delete was lost, and without feature level 3 a restarted leader cannot continue after it")
 
 // cryptSliceEnd encrypts or decrypts encoded. A response names a key, which must not outlast a purge in the result log.
 // That log has only a hash of the random id, so the key is readable only with a repeated request.
@@ -32,8 +32,7 @@ func encodeSliceEnd(id protocol.RequestID, response codec.Encodable) []byte {
 	return cryptSliceEnd(id, slices.Concat(response.Encode()...))
 }
 
-// decodeSliceEnd passes the argument of encodeSliceEnd to decode. At feature level 2, only the leader that has
-// accepted the slice has it.
+// decodeSliceEnd passes the argument of encodeSliceEnd to decode.
 func decodeSliceEnd(id protocol.RequestID, result state.WriteResult, decode func(*wire.Reader)) error {
 	reader := wire.NewReader(cryptSliceEnd(id, result.SliceEnd))
 	if decode(reader); reader.Err() != nil {

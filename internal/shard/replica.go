@@ -17,11 +17,12 @@ import (
 
 // shardReplica is one replica of a shard on this node. It implements replication.StateMachine.
 type shardReplica struct {
-	service *Service
-	id      clustermap.ShardID
-	raft    replication.Replica
-	machine *state.Machine
-	state   state.View
+	service       *Service
+	id            clustermap.ShardID
+	raft          replication.Replica
+	machine       *state.Machine
+	state         state.View
+	recentDeletes recentDeletes
 	// leader is nil unless the replica leads.
 	leader atomic.Pointer[leader]
 }
@@ -65,6 +66,7 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 	if err != nil {
 		return err
 	}
+	r.recentDeletes.addCommands(applied.Commands)
 	r.service.writes.recordPuts(applied.PutCount)
 	for _, key := range applied.RemovedCatalogKeys {
 		r.service.emptied.add(key)
@@ -105,6 +107,7 @@ func (r *shardReplica) StartLeading(termNumber, _ uint64) {
 	started.jobs = jobs.NewSet(service.jobs, term, started.catalog)
 	started.reader = &tileReader{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
 	started.writer = &tileWriter{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
+	started.writer.recentDeletes = &r.recentDeletes
 	started.writer.orderer = service.ordering.NewOrderer(term, started.catalog)
 	r.state.RLock()
 	started.writer.holds.term, started.writer.holds.minMapVersion = term, r.state.GetTotals().MinMapVersion

@@ -32,6 +32,8 @@ type tileWriter struct {
 	jobs    *jobs.Set
 	uploads uploadLocks
 	holds   holdGate
+	// recentDeletes is that of the replica.
+	recentDeletes *recentDeletes
 }
 
 // write serves rpc.MethodWrite.

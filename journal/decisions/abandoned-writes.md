@@ -253,3 +253,4 @@ and its new timing removed that margin. The age now includes the longest tick.
 # Later changes
 
 Superseding by time [lost acknowledged writes](../bugs/write-ordering/stopped-leader-clock-loses-put.md), and is gone. [bugs/write-ordering/hidden-close.md](../bugs/write-ordering/hidden-close.md) has the exceptions that remain.
+The log of changes in memory became [a stored history](write-history.md).

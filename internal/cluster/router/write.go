@@ -318,7 +318,8 @@ func (w *writeState) handleFenceRejection(header protocol.Header) error {
 		return nil
 	}
 	if w.isAmbiguous && header.Status == protocol.StatusFenceExpired {
-		return protocol.NewError(header.Status, "the leader of shard %d has no record of the interrupted attempt", w.shardID)
+		return protocol.NewError(header.Status, "the leader of shard %d has no record of the interrupted attempt: %s",
+			w.shardID, header.Message)
 	}
 	w.router.mutex.Lock()
 	w.shard.fences.discard(w.fence.Fence)

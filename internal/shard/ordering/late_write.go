@@ -173,12 +173,8 @@ func (o *Orderer) SetOrigin(write *state.WriteOperation, precondition *sequencer
 	var startedAt time.Duration
 	write.Origin, startedAt = precondition.DescribeLoggedOrigin(o.term.Sequencer)
 	write.Origin.Age = max(min(precondition.Timing.Age, precondition.ReceivedAt-startedAt), 0)
-	arrivedAt, minWaitTime := startedAt+write.Origin.Age, minLoggedWaitTime
-	if len(write.Mutations) > 1 && precondition.Call.ConnectionID != 0 {
-		minWaitTime = confirmationTolerance // No overwrite can supersede a batch that this one overtakes.
-	}
-	if o.term.Now()-arrivedAt > minWaitTime {
-		confirmedAt := o.term.Clock.ConfirmTime(arrivedAt, arrivedAt+minWaitTime)
+	if arrivedAt := startedAt + write.Origin.Age; o.term.Now()-arrivedAt > minLoggedWaitTime {
+		confirmedAt := o.term.Clock.ConfirmTime(arrivedAt, arrivedAt+minLoggedWaitTime)
 		write.Origin.Age += o.term.Now() - confirmedAt
 	}
 }

@@ -128,7 +128,9 @@ func (o *Orderer) Finish(write *Write, result state.WriteResult, cause error) (_
 }
 
 // LogPrefixDelete commits the catalog key of a deleted prefix to the write history, at a position of its own.
+// It fails during a handoff, whose children may already have inherited the history.
 func (o *Orderer) LogPrefixDelete(key tile.RoutingKey) error {
 	o.term.Sequencer.AdvanceFence()
-	return o.term.Sequencer.Commit(&state.PrefixDeleteOperation{Key: key})
+	_, _, err := o.term.Sequencer.Submit(&state.PrefixDeleteOperation{Key: key}, &sequencer.Submission{NeedsWholeRange: true})
+	return err
 }

@@ -41,6 +41,8 @@ type Submission struct {
 	Deadline time.Duration
 	// Keys is the records that an operation without a precondition changes for another shard.
 	Keys []tile.RoutingKey
+	// NeedsWholeRange refuses the operation while a split hands off a part of the range.
+	NeedsWholeRange bool
 
 	// applied is the decoded copy of operation that the state machine has applied.
 	applied state.Operation
@@ -205,6 +207,9 @@ func (p *Sequencer) accept(submitted *Submission) (accepted *Submission, needsRo
 		return nil, false, err
 	}
 	defer p.mutex.Unlock()
+	if submitted.NeedsWholeRange && p.restriction != nil {
+		return nil, false, codec.ErrWrongShard
+	}
 	if err := p.checkRange(submitted.Keys); err != nil {
 		return nil, false, err
 	}

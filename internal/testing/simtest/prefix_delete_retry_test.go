@@ -118,7 +118,6 @@ func checkPendingPuts(t *testing.T, modifiedAt time.Time) {
 
 func checkLostSliceResponse(r *trial, tiles []client.Tile, putsAgain, killsLeader bool) {
 	writer, key := r.observer.client, tiles[0].Key
-	hasLevel3 := r.Machines[0].Node.Agent.GetMap().HasLevel(clustermap.Level3)
 	for _, result := range writer.PutBatch(background, simcluster.Bucket, tiles) {
 		r.Require(result.Err)
 	}
@@ -146,8 +145,6 @@ func checkLostSliceResponse(r *trial, tiles []client.Tile, putsAgain, killsLeade
 		r.Fatalf("no response was lost")
 	case putsAgain && getErr != nil:
 		r.Fatalf("the delete returned %v and the get of the new tile %v, expected the tile", err, getErr)
-	case killsLeader && !hasLevel3:
-		r.requireErrorIs("the delete at feature level 2", err, client.ErrUnknownOutcome)
 	case err != nil || deletedCount != len(tiles):
 		r.Fatalf("the delete returned %d and %v, expected %d", deletedCount, err, len(tiles))
 	}
