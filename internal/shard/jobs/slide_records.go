@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// slideStepInterval paces the steps of all leaders of a node, to about 100,000 index records a second.
+	// slideStepInterval paces the steps of all leaders of a node, to about 100,000 tiles a second.
 	slideStepInterval = 10 * time.Millisecond
 	// A task starts no step after maxSlideTaskDuration, because splits and purges wait for it.
 	maxSlideTaskDuration = 400 * time.Millisecond

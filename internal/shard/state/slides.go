@@ -22,7 +22,10 @@ func readSlideOperation(reader *wire.Reader) *SlideOperation {
 func (o *SlideOperation) loadRecords(*tileindex.Update) {}
 
 func (o *SlideOperation) apply(c *applyContext) WriteResult {
-	c.update.MaintainSlides(&o.Work, c.operationPosition)
+	// An importing child takes its records from its parent.
+	if c.rangeState.Load().Phase != PhaseImporting {
+		c.update.MaintainSlides(&o.Work, c.operationPosition)
+	}
 	return WriteResult{}
 }
 

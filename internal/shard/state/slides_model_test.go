@@ -90,6 +90,11 @@ func (m *slideModel) isKnown() bool { return m.shard.slides.GetStatus().Phase ==
 
 func (m *slideModel) runStep() {
 	switch draw := m.random.IntN(100); {
+	case draw < 8:
+		key := tile.NewCatalogKey(slideBucket, fmt.Sprint(m.random.IntN(10)))
+		if generation := (codec.CatalogGeneration{Term: uint64(m.shard.now)}); m.shard.GetView().GetRange().Contains(key) {
+			m.shard.commit(&CatalogOperation{IsRemoval: draw < 3, Generation: generation, Keys: []tile.RoutingKey{key}}, 0)
+		}
 	case draw < 60:
 		m.writeRandomly()
 	case draw < 61:
@@ -150,6 +155,8 @@ func (m *slideModel) split() {
 		target.Attempt, m.written = codec.SplitAttempt{Term: 1 + attempt}, nil
 		child.commit(&SplitOperation{Step: StepBeginImport, Target: target}, 0)
 		child.dropRecords(tileindex.AllKeys)
+		// The leader of a new child may have planned this before the import began.
+		child.maintain(tileindex.SlideMaintenance{MigratedCount: 1})
 		parent.require(parent.getIndex().ExportTombstones(target.Keys, child.importExport))
 		for slice := range slices.Chunk(parent.listRoutingKeys(target.Keys), 10) {
 			copyKeys(slice)
@@ -164,7 +171,9 @@ func (m *slideModel) split() {
 	child.commit(&SplitOperation{Step: StepActivate, Target: target}, 0)
 	parent.dropRecords(target.Keys)
 	parent.commit(&SplitOperation{Step: StepFinish}, 0)
-	m.slides[target.Keys.Start.GetLocality()].isExact = false
+	if divided := m.slides[target.Keys.Start.GetLocality()]; divided != nil {
+		divided.isExact = false
+	}
 	wasKnown, shards := m.isKnown(), []*slideShard{parent, child}
 	for _, index := range m.random.Perm(len(shards)) {
 		if m.shard = shards[index]; m.isKnown() != wasKnown {

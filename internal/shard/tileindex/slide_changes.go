@@ -103,7 +103,7 @@ func (t *SlideTable) promoteLocality(locality tile.RoutingKey, tiles []countedTi
 	return slide
 }
 
-// countedTile is an index record as the table has seen it. The totals count only if IsSlideKey.
+// countedTile is a tile as the table has seen it. The totals count only if IsSlideKey.
 type countedTile struct {
 	key tile.RoutingKey
 	TileTotals
@@ -124,17 +124,22 @@ func (t *SlideTable) listTiles(locality tile.RoutingKey) (tiles []countedTile) {
 	return tiles
 }
 
-// scanTiles visits the index records of keys as they are at the current event: those of the store, overlaid with
-// those of the running update. visit returns whether to continue.
+// scanTiles visits the tiles of keys as they are at the current event: those of the store, overlaid with those of the
+// running update. It skips the catalog, whose changes are no events. visit returns whether to continue.
 func (t *SlideTable) scanTiles(keys tile.Range, visit func(countedTile) bool) {
 	err := t.index.Read(keys, func(stored *Reader) {
 		overlay := t.records[searchRecords(t.records, keys.Start):]
 		// storedKey is empty after the last stored record.
 		var storedKey tile.RoutingKey
 		setStoredKey := func(isValid bool) {
-			if storedKey = ""; isValid {
-				storedKey = stored.GetKey()
+			for isValid {
+				if storedKey = stored.GetKey(); !storedKey.IsCatalog() {
+					return
+				}
+				bucket, _ := storedKey.Split()
+				isValid = stored.Seek(tile.GetPrefixEnd(tile.NewCatalogKey(bucket, "")))
 			}
+			storedKey = ""
 		}
 		for setStoredKey(stored.Seek(keys.Start)); ; {
 			var next countedTile
@@ -142,14 +147,14 @@ func (t *SlideTable) scanTiles(keys tile.Range, visit func(countedTile) bool) {
 			case hasOverlay && (storedKey == "" || overlay[0].Key <= storedKey):
 				next, overlay = countedTile{overlay[0].Key, overlay[0].counted}, overlay[1:]
 			case storedKey != "":
-				next = countedTile{storedKey, stored.getTotals(storedKey)}
+				next = countedTile{storedKey, stored.getTotals()}
 			default:
 				return
 			}
 			if next.key == storedKey {
 				setStoredKey(stored.Next())
 			}
-			if next.TileCount > 0 && !visit(next) {
+			if next.TileCount > 0 && !next.key.IsCatalog() && !visit(next) {
 				return
 			}
 		}
@@ -157,11 +162,7 @@ func (t *SlideTable) scanTiles(keys tile.Range, visit func(countedTile) bool) {
 	t.err = cmp.Or(t.err, err)
 }
 
-// getTotals takes the key at the reader's position.
-func (r *Reader) getTotals(key tile.RoutingKey) TileTotals {
-	record := Record{Key: key, Exists: true}
-	if !key.IsCatalog() {
-		record.Entry = r.GetEntry()
-	}
-	return record.getTotals()
+// getTotals requires a tile at the reader's position.
+func (r *Reader) getTotals() TileTotals {
+	return (&Record{Exists: true, Entry: r.GetEntry()}).getTotals()
 }

@@ -6,7 +6,7 @@ import (
 	"stripeseal/internal/base/tile"
 )
 
-// MaxSlideStepCount bounds the index records that one step of a SlideMaintenance reads.
+// MaxSlideStepCount bounds the tiles that one step of a SlideMaintenance reads.
 const MaxSlideStepCount = 1024
 
 // SlideMaintenance is work on the slide records that changes no tile. A leader chooses it, and every replica does
@@ -14,7 +14,7 @@ const MaxSlideStepCount = 1024
 type SlideMaintenance struct {
 	// Time is the cluster time, in Unix milliseconds. Only a migration needs it.
 	Time int64 `cbor:"1,keyasint,omitempty"`
-	// MigratedCount is the number of index records by which the migration advances.
+	// MigratedCount is the number of tiles by which the migration advances.
 	MigratedCount int `cbor:"2,keyasint,omitempty"`
 	// Forgotten is the localities whose tombstones are removed.
 	Forgotten []tile.RoutingKey `cbor:"3,keyasint,omitempty"`
@@ -53,7 +53,7 @@ func (t *SlideTable) noteUnknownHistory(stamp Stamp) {
 	t.markChanged(t.ungrouped)
 }
 
-// migrate counts the next count records of the index.
+// migrate counts the next count tiles.
 func (t *SlideTable) migrate(stamp Stamp, count int) {
 	if t.header.Phase == SlidesKnown {
 		return

@@ -61,7 +61,7 @@ func (r *SlideReader) GetSlide(locality tile.RoutingKey) (slide *Slide, hasRecor
 	r.ReadEntries(keys, func(entries *Reader) {
 		for isValid := entries.Seek(keys.Start); isValid; isValid = entries.Next() {
 			if key := entries.GetKey(); key.GetLocality() == locality {
-				slide.add(entries.getTotals(key))
+				slide.add(entries.getTotals())
 			}
 		}
 	})
