@@ -56,7 +56,7 @@ func runFullCluster(t *testing.T, smallNodeCount int, addedFaultNames ...string)
 		runSubtest(t, fmt.Sprint("seed-", seed), func(t *testing.T) {
 			runTrial(t, options, func(r *trial) {
 				r.logEvent("%s", description)
-				r.isFull, r.mayLackJournalSpace = true, len(addedFaultNames) > 0
+				r.isFull = true
 				r.fillUntilRefused()
 				load := r.startWorkload()
 				r.runRound(faults, load.callers)

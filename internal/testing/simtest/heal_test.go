@@ -36,15 +36,8 @@ func (n *round) healAll() {
 	// An operation that a fault has already failed may still stop its node.
 	n.Sleep(10 * time.Millisecond)
 	n.restartMachines()
-	healedAt := n.World.Now()
 	isHealthy := func(current *status.Status) bool {
-		// See TestKnownBugFullJournalsDoNotRestoreTwoReplacedSSDs. The minute lets the leaders verify their chunks.
-		lacksOnlyJournalSpace := n.mayLackJournalSpace && n.World.Now() > healedAt+time.Minute && current.DegradedSegmentCount == 0 &&
-			slices.ContainsFunc(current.Nodes, func(member status.Node) bool { return 3*member.JournalUsedBytes > 2*member.JournalCapacityBytes })
-		if n.World.Now() > healedAt+30*time.Second {
-			n.eraseMachinesWithReassignedIDs(current)
-		}
-		return !n.reopenFailedDisks() && (current.Health == status.HealthOK || n.isFull && current.IsFullyRedundant || lacksOnlyJournalSpace)
+		return !n.reopenFailedDisks() && (current.Health == status.HealthOK || n.isFull && current.IsFullyRedundant)
 	}
 	n.WaitForStatus("health ok", 2*time.Minute, isHealthy)
 	if slices.ContainsFunc(n.Machines, func(machine *simcluster.Machine) bool { return n.getState(machine).hasLatentDamage }) {
@@ -71,25 +64,6 @@ func (n *round) destroyDrainedMachines() {
 	for _, member := range n.GetStatus().Nodes {
 		if machine := n.Machines[slices.Index(n.GetAddresses(), member.Address)]; member.IsDrained && member.IsReachable && machine.IsRunning() {
 			n.logEvent("destroy the drained %s", machine.Address)
-			machine.Destroy()
-			machine.Start()
-		}
-	}
-}
-
-// eraseMachinesWithReassignedIDs does what an operator must do for a machine that cannot join, because another has the ID of its disks.
-func (n *round) eraseMachinesWithReassignedIDs(current *status.Status) {
-	for _, machine := range n.Machines {
-		if !machine.IsRunning() || machine.Node != nil || !n.getState(machine).hasNewAddress {
-			continue
-		}
-		if slices.ContainsFunc(machine.CapacityDisks, func(disk *device.MemoryDisk) bool {
-			label, _ := scanDisk(disk)
-			return slices.ContainsFunc(current.Nodes, func(member status.Node) bool {
-				return member.ID == label.NodeID && member.IsReachable && member.Address != machine.Address
-			})
-		}) {
-			n.logEvent("erase the displaced %s", machine.Address)
 			machine.Destroy()
 			machine.Start()
 		}

@@ -70,8 +70,6 @@ type trial struct {
 	lastDeliveryAt time.Duration
 	// isFull means that the cluster has no space to replace a machine.
 	isFull bool
-	// mayLackJournalSpace means that staged tiles may lack a copy after a round, while a journal is full.
-	mayLackJournalSpace bool
 	// With hasLifecycleRules, only the machines of wrongClocks may have a wrong clock.
 	hasLifecycleRules bool
 	wrongClocks       []*simcluster.Machine
