@@ -65,6 +65,7 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 	for index, disk := range disks {
 		info := &report.DeviceInfos[index]
 		info.SizeBytes, info.UsedBytes, info.Failure = disk.CapacityBytes, disk.CapacityBytes-disk.AvailableBytes, disk.Error
+		info.ReservedBytes = disk.ReservedBytes
 		if disk.IsDraining && disk.State == chunkstore.DiskOK {
 			info.DrainingChunkCount, info.DrainError = &disk.ChunkCount, disk.DrainError
 		}

@@ -194,7 +194,7 @@ func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequ
 	}
 	deadline := w.term.Now() + sequencer.AdmissionTimeout
 	if len(payload) > 0 {
-		if err := w.jobs.Sealer.WaitForStagingCapacity(deadline); err != nil {
+		if err := w.jobs.Sealer.WaitForStagingCapacity(write.Bucket, deadline); err != nil {
 			return state.WriteResult{}, false, err
 		}
 	}

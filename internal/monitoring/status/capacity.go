@@ -11,7 +11,8 @@ const minUsableShare = 0.95
 
 // Capacity is the space of the capacity disks that have been reported.
 type Capacity struct {
-	// SizeBytes is that of the disks that take chunks. UsedBytes includes what drains have yet to move to them.
+	// SizeBytes is that of the disks that take chunks. UsedBytes includes what drains have yet to move to them,
+	// and the space that is reserved for checkpoints.
 	SizeBytes, UsedBytes int64
 }
 
@@ -22,7 +23,7 @@ func (s *Status) GetCapacity() (capacity Capacity) {
 			continue
 		}
 		for _, drive := range node.Devices {
-			capacity.UsedBytes += drive.UsedBytes
+			capacity.UsedBytes += drive.UsedBytes + drive.ReservedBytes
 			if !node.IsDraining && drive.DrainingChunkCount == nil {
 				capacity.SizeBytes += drive.SizeBytes
 			}

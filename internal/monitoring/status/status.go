@@ -191,6 +191,8 @@ type DeviceInfo struct {
 	Path      string `json:"path,omitempty"`
 	SizeBytes int64  `json:"size_bytes,omitempty"`
 	UsedBytes int64  `json:"used_bytes,omitempty"`
+	// ReservedBytes is the free space that the quota of checkpoints keeps from tiles.
+	ReservedBytes int64 `json:"reserved_bytes,omitempty"`
 	// EnduranceBytes is the configured rating of the drive, or 0. See Device.GetRatedBytes.
 	EnduranceBytes int64 `json:"endurance_bytes,omitempty"`
 	// Failure is the reason why the device is out of service, or empty.

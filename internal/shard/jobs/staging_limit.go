@@ -7,20 +7,22 @@ import (
 	"fmt"
 	"time"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/transport/protocol"
 )
 
-// WaitForStagingCapacity returns nil once the shard may stage more, or a refusal at deadline.
-func (s *Sealer) WaitForStagingCapacity(deadline time.Duration) error {
+// WaitForStagingCapacity returns nil once the shard may stage more of bucket, or a refusal at deadline.
+func (s *Sealer) WaitForStagingCapacity(bucket string, deadline time.Duration) error {
 	for {
 		s.runner.lockShared()
 		// A split needs the journals' last space for its copies of the staged tiles.
 		isHeldForSplit := s.isBacklogBlocked && s.runner.countRunning(jobSplit) > 0
 		hasCapacity := s.hasStagingCapacity() && !isHeldForSplit
-		// Staging bridges an outage, but must not accept what the capacity disks will never take.
-		isFull := s.isFull()
+		// Staging bridges an outage, but must not accept what the capacity disks will never take. Audit records
+		// are excepted until staging fills up, because a purge and a recovery wait for them.
+		isFull := s.isFull() && (bucket != tile.AuditBucket || s.hasBacklog())
 		progress := s.progress
 		s.runner.unlockShared()
 		if hasCapacity && !isFull {

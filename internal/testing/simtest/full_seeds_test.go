@@ -96,6 +96,9 @@ func TestRandomFullClusters(t *testing.T) {
 		runTrial(t, options, func(r *trial) {
 			r.logEvent("%d nodes, %d shards, splits at %d tiles, %+v", options.NodeCount, options.ShardCount, splitTileCount, shapes)
 			filledBytes := r.fillWithRecords(shapes, int64(options.NodeCount)*options.CapacitySize)
+			if warnings := r.GetStatus().Warnings; !containsText(warnings, "full; add capacity") {
+				r.Fatalf("the warnings are %q, expected one about the fill level", warnings)
+			}
 			r.disturbFullCluster()
 			r.Require(r.observer.deleteTiles(background, r.chooseKeys("", 0.4)...))
 			missingBytes := filledBytes / 5
