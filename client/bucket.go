@@ -114,7 +114,7 @@ func (c *Client) commitBucketChange(ctx context.Context, request protocol.Bucket
 		return nil, err
 	}
 	request.ID, request.OmitsOtherBuckets = c.newBucketRequestID(ctx, request.Action), true
-	response, err := c.sendFencedChange(ctx, request)
+	response, err := c.sendConditionalChange(ctx, request)
 	switch {
 	case err != nil:
 		return nil, err
@@ -137,8 +137,8 @@ func (c *Client) newBucketRequestID(ctx context.Context, action protocol.BucketA
 	return protocol.RequestID(id)
 }
 
-// sendFencedChange sends request with one fence after another, until one is not stale.
-func (c *Client) sendFencedChange(ctx context.Context, request protocol.BucketRequest) (protocol.MapResponse, error) {
+// sendConditionalChange sends request with one expected version after another, until one is not stale.
+func (c *Client) sendConditionalChange(ctx context.Context, request protocol.BucketRequest) (protocol.MapResponse, error) {
 	// Another node may reach the control group while this one does not.
 	query := protocol.GetMapRequest{KnownVersion: c.maps.GetMap().Version, IsLinearizable: true, AcceptsBucketPages: true}
 	response, _, err := c.control.call(ctx, rpc.MethodGetMap, query, true)
@@ -152,18 +152,18 @@ func (c *Client) sendFencedChange(ctx context.Context, request protocol.BucketRe
 		if response.Map != nil {
 			version = response.Map.Version
 		}
-		fence, err := c.router.GetMapFence(ctx, version, c.timeout)
+		expectedVersion, err := c.router.GetExpectedMapVersion(ctx, version, c.timeout)
 		if err != nil {
 			return response, convertError(err)
 		}
-		if fence <= request.Fence || c.scheduler.Now() >= deadline {
+		if expectedVersion <= request.ExpectedVersion || c.scheduler.Now() >= deadline {
 			c.router.WaitForSlowSigner(ctx)
 			if response.IsPossibleCopy && hasOldSignature {
 				return response, errPossibleBucketCopy
 			}
 			return response, newRefusal(ErrOverloaded, fmt.Sprintf("bucket %q has changed since the request was signed or sent", request.Name))
 		}
-		request.Fence = fence
+		request.ExpectedVersion = expectedVersion
 		var isAmbiguous bool
 		response, isAmbiguous, err = c.control.call(ctx, rpc.MethodChangeBucket, request, true)
 		switch {
@@ -171,7 +171,7 @@ func (c *Client) sendFencedChange(ctx context.Context, request protocol.BucketRe
 			return response, fmt.Errorf("%w: %w", ErrUnknownOutcome, ctx.Err())
 		case isAmbiguous:
 			return response, fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
-		case err != nil || !response.IsFenceStale:
+		case err != nil || !response.IsVersionStale:
 			return response, convertError(err)
 		case response.Map.Version-version > protocol.RememberedChangeCount:
 			return response, fmt.Errorf("%w: the control group has no record of the request", ErrUnknownOutcome)

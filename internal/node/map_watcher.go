@@ -13,7 +13,7 @@ import (
 func (n *Node) runMapWatcher() {
 	// bootstrapped has the generation after the last one that the node has bootstrapped.
 	bootstrapped := map[clustermap.ShardID]clustermap.Generation{}
-	self := clustermap.BootstrapNode{Node: n.Identity.NodeID, Incarnation: n.Identity.Incarnation}
+	self := clustermap.NodeIncarnation{Node: n.Identity.NodeID, Incarnation: n.Identity.Incarnation}
 	previous := n.Agent.GetMap()
 	for healthVersion := n.Agent.GetOwnHealthVersion(); ; n.mapChanged.Wait(context.Background(), sched.Forever) {
 		// A node whose state has changed may have been lost, and have missed the frees of that time.

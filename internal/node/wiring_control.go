@@ -20,7 +20,7 @@ func (n *Node) joinCluster(sources *chunkSources) (*control.Membership, error) {
 	if n.Agent, err = control.NewAgent(agentConfig, membership); err != nil {
 		return nil, err
 	}
-	n.Agent.CheckFence()
+	n.Agent.CheckIncarnation()
 	if err := n.Agent.SaveBackup(); err != nil {
 		return nil, fmt.Errorf("save the identity in the index: %w", err)
 	}

@@ -84,13 +84,13 @@ type Shard struct {
 	// SplitFrom remains after Parent is cleared. It is 0 after a split at feature level 1.
 	SplitFrom ShardID `json:"split_from,omitempty"`
 	// BootstrapNodes is the first members of a shard that a split has created, or of a recovered control group.
-	BootstrapNodes []BootstrapNode `json:"founders,omitempty"`
+	BootstrapNodes []NodeIncarnation `json:"founders,omitempty"`
 	// Recovery is zero unless the group has been recovered by force.
 	Recovery Recovery `json:"recovery,omitzero"`
 }
 
-// BootstrapNode is one incarnation of a node that creates a replica of a new shard.
-type BootstrapNode struct {
+// NodeIncarnation identifies one incarnation of a node.
+type NodeIncarnation struct {
 	Node        NodeID `json:"node"`
 	Incarnation uint64 `json:"incarnation"`
 }

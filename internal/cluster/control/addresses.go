@@ -27,7 +27,7 @@ const (
 
 // announcement is the address of one incarnation of a node.
 type announcement struct {
-	clustermap.BootstrapNode
+	clustermap.NodeIncarnation
 	Address string `json:"address"`
 }
 
@@ -119,7 +119,7 @@ func (a *Agent) handleAnnouncement(_ string, received announcement) ([]announcem
 
 // runAddressExchange runs a round after each failed call of the leader, and while any address is overridden.
 func (a *Agent) runAddressExchange() {
-	own := announcement{BootstrapNode: clustermap.BootstrapNode{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation}, Address: a.config.Location.Address}
+	own := announcement{NodeIncarnation: clustermap.NodeIncarnation{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation}, Address: a.config.Location.Address}
 	seeds := slices.Sorted(slices.Values(a.config.Seeds))
 	seeds = seeds[:min(len(seeds), maxExchangeSeedCount)]
 	for {

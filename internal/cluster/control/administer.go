@@ -11,7 +11,7 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// errConcurrentChange means that no attempt of an AdminRequest has an effect, because its fence is stale.
+// errConcurrentChange means that no attempt of an AdminRequest has an effect, because its expected version is stale.
 var errConcurrentChange = protocol.NewError(protocol.StatusOverloaded, "concurrent requests kept changing the same part of the cluster map")
 
 // Administer sends request to the first node of addresses that answers. Once it succeeds, every reachable node has
@@ -19,20 +19,20 @@ var errConcurrentChange = protocol.NewError(protocol.StatusOverloaded, "concurre
 func Administer(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, addresses []string, request AdminRequest) (AdminResponse, error) {
 	request.ID = newRequestID(scheduler)
 	for deadline := scheduler.Now() + changeTimeout; ; {
-		response, err := sendWithNewFence(ctx, transport, addresses, request)
+		response, err := sendWithCurrentVersion(ctx, transport, addresses, request)
 		if !errors.Is(err, rpc.RemoteError(errConcurrentChange.Error())) || scheduler.Now() >= deadline {
 			return response, err
 		}
 	}
 }
 
-func sendWithNewFence(ctx context.Context, transport rpc.Transport, addresses []string, request AdminRequest) (response AdminResponse, err error) {
+func sendWithCurrentVersion(ctx context.Context, transport rpc.Transport, addresses []string, request AdminRequest) (response AdminResponse, err error) {
 	isAmbiguous := false
 	for _, address := range addresses {
-		if err = ctx.Err(); err == nil && request.Fence == 0 && len(listAdminSubjects(&request)) > 0 {
+		if err = ctx.Err(); err == nil && request.ExpectedVersion == 0 && len(listAdminSubjects(&request)) > 0 {
 			var current *clustermap.Map
 			if current, err = readMap(ctx, transport, address); err == nil {
-				request.Fence = current.Version
+				request.ExpectedVersion = current.Version
 			}
 		}
 		isSent := err == nil

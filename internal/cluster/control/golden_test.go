@@ -17,7 +17,7 @@ func TestGoldenFormats(t *testing.T) {
 		ID: 1, Address: "node:1", S3Endpoint: "http://node:2", Rack: "rack", State: clustermap.NodeUp, IsDraining: true,
 		Incarnation: 2, StorageEpoch: 3, FillPercent: 4, IsRebuilding: true,
 	}
-	shard := clustermap.Shard{ID: 2, Range: tile.Range{Start: "a", End: "b"}, Nodes: []clustermap.NodeID{1}, Parent: 1, BootstrapNodes: []clustermap.BootstrapNode{{Node: 1, Incarnation: 2}}}
+	shard := clustermap.Shard{ID: 2, Range: tile.Range{Start: "a", End: "b"}, Nodes: []clustermap.NodeID{1}, Parent: 1, BootstrapNodes: []clustermap.NodeIncarnation{{Node: 1, Incarnation: 2}}}
 	changes := &delta{
 		Format: 1, ClusterID: "cluster", From: 5, Version: 6, Settings: clustermap.Settings{ChunkSize: 2 << 20, RepairDelay: time.Minute, ReclaimTime: time.Hour},
 		Nodes:  []nodeRecord{{Node: node, Version: 6, HealthVersion: 5, RingPosition: 7}},

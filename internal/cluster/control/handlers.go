@@ -137,7 +137,7 @@ func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketReq
 	} else if result, failure := a.callLeader(leaderRequest{Bucket: &request}, changeTimeout); failure != nil {
 		response.Status, response.Message = failure.Status, failure.Message
 	} else {
-		response.Outcome, response.IsFenceStale, response.IsPossibleCopy = result.Outcome, result.IsFenceStale, result.IsPossibleCopy
+		response.Outcome, response.IsVersionStale, response.IsPossibleCopy = result.Outcome, result.IsVersionStale, result.IsPossibleCopy
 		response.Map, _ = a.GetPublicMap()
 		if request.OmitsOtherBuckets {
 			response.Map.Buckets = selectBucket(response.Map.Buckets, request.Name)
@@ -161,9 +161,9 @@ func (a *Agent) handleAdminRequest(accessKey string, request AdminRequest) (Admi
 		return AdminResponse{}, a.describeRefusedRevocation(request.AccessKey, failure)
 	case failure != nil:
 		return AdminResponse{}, failure
-	case result.IsFenceStale && a.GetMap().Version-request.Fence > protocol.RememberedChangeCount:
+	case result.IsVersionStale && a.GetMap().Version-request.ExpectedVersion > protocol.RememberedChangeCount:
 		return AdminResponse{}, errors.New("the outcome is unknown: the control group has no record of the request")
-	case result.IsFenceStale:
+	case result.IsVersionStale:
 		return AdminResponse{}, errConcurrentChange
 	case request.Action == RevokeCredential:
 		if err := a.confirmRevocation(a.state.Load().access.Version); err != nil {

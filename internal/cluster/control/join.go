@@ -25,7 +25,7 @@ type joinRequest struct {
 	Replaces uint64 `json:"replaces"`
 	// Predecessor, unless zero, is the node that the labels name and its incarnation in the map, or 0 if the map
 	// lacks it. It overrides Replaces.
-	Predecessor clustermap.BootstrapNode `json:"predecessor,omitzero"`
+	Predecessor clustermap.NodeIncarnation `json:"predecessor,omitzero"`
 	// IsNew asks for a new ID, although a node has Address. It overrides Replaces.
 	IsNew bool `json:"is_new,omitempty"`
 }
@@ -115,7 +115,7 @@ func (m *Membership) buildJoinRequest(known *state, seed string, incarnation uin
 		}
 		return &joinRequest{Location: m.config.Location, Incarnation: incarnation, IsNew: true}, nil
 	}
-	request := &joinRequest{Location: m.config.Location, Incarnation: incarnation, Predecessor: clustermap.BootstrapNode{Node: id}}
+	request := &joinRequest{Location: m.config.Location, Incarnation: incarnation, Predecessor: clustermap.NodeIncarnation{Node: id}}
 	if node := known.GetNode(id); node != nil && isRemoved(*node) {
 		return nil, fmt.Errorf("the capacity disks belong to node %d: %w", id, ErrRemoved)
 	} else if node != nil {

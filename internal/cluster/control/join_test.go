@@ -10,7 +10,7 @@ func TestDisksOfARunningNodeDoNotDisplaceIt(t *testing.T) {
 	current := newTestState(t, 6, 1, 1)
 	request := &joinRequest{
 		Location: Location{Address: current.GetNode(4).Address}, Incarnation: 7,
-		Predecessor: clustermap.BootstrapNode{Node: 3, Incarnation: current.GetNode(3).Incarnation},
+		Predecessor: clustermap.NodeIncarnation{Node: 3, Incarnation: current.GetNode(3).Incarnation},
 	}
 	if _, err := planJoin(current, request); err == nil {
 		t.Error("a node with the disks of node 3 is admitted while node 3 is up at another address")

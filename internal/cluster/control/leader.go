@@ -190,8 +190,8 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		plan := func(current *state) (*delta, error) {
 			return planBucketChange(current, request.Bucket, l.config.Scheduler.WallTime())
 		}
-		// Closing a bucket must not make the fence of its own deletion stale.
-		plan = l.subjects.applyFence(request.Bucket.Fence, listBucketSubjects(request.Bucket), request.Bucket.Action != protocol.BucketClose, plan)
+		// Closing a bucket must not make the expected version of its own deletion stale.
+		plan = l.subjects.requireUnchanged(request.Bucket.ExpectedVersion, listBucketSubjects(request.Bucket), request.Bucket.Action != protocol.BucketClose, plan)
 		err = l.commitChange(request.Bucket.ID, getPublishTimeout(request.Bucket.Action), l.subjects.detectCopy(request.Bucket, plan))
 		if err == nil && request.Bucket.Action == protocol.BucketClose {
 			l.closedBuckets.recordClose(l.group.getState().Buckets[request.Bucket.Name], request.Bucket.SendsRenewals, l.config.Scheduler.Now())
@@ -207,7 +207,7 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 			}
 			return planAdminChange(current, request.Admin)
 		}
-		err = l.commitChange(request.Admin.ID, sched.Forever, l.subjects.applyFence(request.Admin.Fence, listAdminSubjects(request.Admin), true, plan))
+		err = l.commitChange(request.Admin.ID, sched.Forever, l.subjects.requireUnchanged(request.Admin.ExpectedVersion, listAdminSubjects(request.Admin), true, plan))
 	case request.Recovery != nil:
 		err = l.commitChange(request.Recovery.ID, sched.Forever, func(current *state) (*delta, error) { return planRecovery(current, &request.Recovery.RecoveryChange) })
 	case request.Split != nil:
@@ -225,8 +225,8 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 	switch failure, hasStatus := errors.AsType[*protocol.Error](err); {
 	case errors.Is(err, errBucketExists), errors.Is(err, errBucketReopened):
 		response.Outcome = protocol.OutcomeConditionFailed
-	case errors.Is(err, errStaleFence):
-		response.Outcome, response.IsFenceStale, response.IsPossibleCopy = protocol.OutcomeConditionFailed, true, errors.Is(err, errPossibleCopy)
+	case errors.Is(err, errStaleVersion):
+		response.Outcome, response.IsVersionStale, response.IsPossibleCopy = protocol.OutcomeConditionFailed, true, errors.Is(err, errPossibleCopy)
 	case errors.Is(err, errBucketNotFound):
 		response.Outcome = protocol.OutcomeNotFound
 	case hasStatus:

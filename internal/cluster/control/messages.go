@@ -67,10 +67,10 @@ type leaderRequest struct {
 
 type leaderResponse struct {
 	// Status is StatusOK or StatusInvalid. The sender retries after any other.
-	Status       protocol.Status  `json:"status,omitempty"`
-	Message      string           `json:"message,omitempty"`
-	Outcome      protocol.Outcome `json:"outcome,omitempty"`
-	IsFenceStale bool             `json:"is_fence_stale,omitempty"`
+	Status         protocol.Status  `json:"status,omitempty"`
+	Message        string           `json:"message,omitempty"`
+	Outcome        protocol.Outcome `json:"outcome,omitempty"`
+	IsVersionStale bool             `json:"is_fence_stale,omitempty"`
 	// IsPossibleCopy is that of protocol.MapResponse.
 	IsPossibleCopy bool `json:"is_possible_copy,omitempty"`
 	// IsInMinority means that the answer renews no credential lease.
@@ -105,14 +105,14 @@ const AutomaticScrubPeriod time.Duration = -1
 
 // AdminRequest changes nodes, a credential, the settings or the feature level. It needs a cluster-wide admin credential.
 type AdminRequest struct {
-	// Administer sets ID, which deduplicates its attempts, and Fence, which is as in protocol.BucketRequest.
-	ID         protocol.RequestID    `json:"id"`
-	Fence      uint64                `json:"fence,omitempty"`
-	Action     AdminAction           `json:"action"`
-	Node       clustermap.NodeID     `json:"node,omitempty"`
-	AccessKey  string                `json:"access_key,omitempty"`
-	Credential clustermap.Credential `json:"credential,omitzero"`
-	Level      clustermap.Level      `json:"level,omitempty"`
+	// Administer sets ID, which deduplicates its attempts, and ExpectedVersion, which is as in protocol.BucketRequest.
+	ID              protocol.RequestID    `json:"id"`
+	ExpectedVersion uint64                `json:"fence,omitempty"`
+	Action          AdminAction           `json:"action"`
+	Node            clustermap.NodeID     `json:"node,omitempty"`
+	AccessKey       string                `json:"access_key,omitempty"`
+	Credential      clustermap.Credential `json:"credential,omitzero"`
+	Level           clustermap.Level      `json:"level,omitempty"`
 	// CheckedVersion, unless 0, is the map version in which the sender has checked Node. A later change of Node fails the request.
 	CheckedVersion uint64 `json:"checked_version,omitempty"`
 	// Nodes and HoldTime are for HoldNodes. A HoldTime of 0 releases the nodes.

@@ -136,7 +136,7 @@ func (l *leader) runMonitor() {
 func (l *leader) planFirstMap() (command, error) {
 	cached := l.group.agent.state.Load()
 	if clustermap.GetGeneration(cached.Version) != clustermap.GetGeneration(l.term) {
-		l.config.Scheduler.Go(l.group.agent.CheckFence) // It fetches the map of a later generation.
+		l.config.Scheduler.Go(l.group.agent.CheckIncarnation) // It fetches the map of a later generation.
 		return command{}, fmt.Errorf("map version %d is not of the generation of term %d", cached.Version, l.term)
 	}
 	return command{Delta: cached.getDelta(0)}, nil

@@ -24,9 +24,9 @@ type RecoveryChange struct {
 	// Groups has the ID, the new Nodes and the Recovery of each group.
 	Groups []clustermap.Shard `json:"groups"`
 	// Revoked is the incarnations that may never take part again.
-	Revoked []clustermap.BootstrapNode `json:"fenced,omitempty"`
+	Revoked []clustermap.NodeIncarnation `json:"fenced,omitempty"`
 	// Admitted is the empty nodes that take the place of earlier incarnations without the control group.
-	Admitted []clustermap.BootstrapNode `json:"admitted,omitempty"`
+	Admitted []clustermap.NodeIncarnation `json:"admitted,omitempty"`
 	// RaisesLevel sets the feature level to clustermap.LatestLevel.
 	RaisesLevel bool `json:"raises_level,omitempty"`
 }
@@ -47,13 +47,13 @@ func planRecovery(current *state, change *RecoveryChange) (*delta, error) {
 		changes.setLevel(clustermap.LatestLevel)
 	}
 	for _, record := range current.nodeRecords {
-		admittedIndex := slices.IndexFunc(change.Admitted, func(node clustermap.BootstrapNode) bool { return node.Node == record.ID })
+		admittedIndex := slices.IndexFunc(change.Admitted, func(node clustermap.NodeIncarnation) bool { return node.Node == record.ID })
 		switch {
 		case admittedIndex >= 0:
 			record.replaceIncarnation(change.Admitted[admittedIndex].Incarnation)
 			record.State, record.StorageEpoch = clustermap.NodeUp, 0
 			changes.setNode(record)
-		case slices.Contains(change.Revoked, clustermap.BootstrapNode{Node: record.ID, Incarnation: record.Incarnation}):
+		case slices.Contains(change.Revoked, clustermap.NodeIncarnation{Node: record.ID, Incarnation: record.Incarnation}):
 			record.replaceIncarnation(RevokedIncarnation)
 			if record.State == clustermap.NodeUp {
 				record.State = clustermap.NodeDown
@@ -130,13 +130,13 @@ func (a *Agent) ForceMap(change RecoveryChange) error {
 	return sendForcedMap(a.config.Scheduler, a.config.Transport, forced, change.Admitted)
 }
 
-func sendForcedMap(scheduler sched.Scheduler, transport rpc.Transport, forced *delta, admitted []clustermap.BootstrapNode) error {
+func sendForcedMap(scheduler sched.Scheduler, transport rpc.Transport, forced *delta, admitted []clustermap.NodeIncarnation) error {
 	failures := make([]error, len(forced.Nodes))
 	sched.RunLimited(scheduler, len(forced.Nodes), bootstrapConcurrency, func(index int) {
 		switch node := &forced.Nodes[index]; {
 		case node.Incarnation == RevokedIncarnation || node.State == clustermap.NodeRemoved:
 			failures[index] = errors.New("the node is fenced or removed")
-		case slices.Contains(admitted, clustermap.BootstrapNode{Node: node.ID, Incarnation: node.Incarnation}):
+		case slices.Contains(admitted, clustermap.NodeIncarnation{Node: node.ID, Incarnation: node.Incarnation}):
 			_, failures[index] = rpc.CallJSON[struct{}](context.Background(), transport, node.Address, rpc.MethodAdmitNode, bootstrapTimeout, forced)
 		default:
 			_, failures[index] = rpc.CallJSON[uint64](context.Background(), transport, node.Address, rpc.MethodPushDelta, bootstrapTimeout, forced)

@@ -24,8 +24,8 @@ const (
 // mapQuery asks a node for the changes after KnownVersion. If Asker is set, it asks for them only if they
 // replace that incarnation, are of a later generation, or may have revoked a credential.
 type mapQuery struct {
-	KnownVersion uint64                   `json:"known_version"`
-	Asker        clustermap.BootstrapNode `json:"asker,omitzero"`
+	KnownVersion uint64                     `json:"known_version"`
+	Asker        clustermap.NodeIncarnation `json:"asker,omitzero"`
 }
 
 func (a *Agent) handleMapQuery(_ string, query mapQuery) (*delta, error) {
@@ -55,12 +55,12 @@ func (a *Agent) fetchMap(address string, query mapQuery) error {
 
 // handleRevokedIncarnationNotice takes the address of a node that has the map.
 func (a *Agent) handleRevokedIncarnationNotice(_ string, address string) (struct{}, error) {
-	return struct{}{}, a.fetchMap(address, mapQuery{Asker: clustermap.BootstrapNode{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation}})
+	return struct{}{}, a.fetchMap(address, mapQuery{Asker: clustermap.NodeIncarnation{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation}})
 }
 
-// CheckFence asks other nodes whether this incarnation has been replaced, which calls OnFailure. It also
+// CheckIncarnation asks other nodes whether this incarnation has been replaced, which calls OnFailure. It also
 // fetches the revocations that the node has missed, without the control group.
-func (a *Agent) CheckFence() {
+func (a *Agent) CheckIncarnation() {
 	nodes := a.GetMap().Nodes
 	count := min(len(nodes), incarnationCheckPeerCount)
 	var answered sched.Event

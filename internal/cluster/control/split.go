@@ -87,7 +87,7 @@ func planReservation(current *state, parent shardRecord, ranges []tile.Range) (*
 		}
 		homeCounts[child.Home]++
 		for _, id := range child.Nodes {
-			child.BootstrapNodes = append(child.BootstrapNodes, clustermap.BootstrapNode{Node: id, Incarnation: current.GetNode(id).Incarnation})
+			child.BootstrapNodes = append(child.BootstrapNodes, clustermap.NodeIncarnation{Node: id, Incarnation: current.GetNode(id).Incarnation})
 		}
 		changes.setShard(child)
 	}

@@ -79,7 +79,7 @@ func Serve(config Config) {
 	handleAdmin(s, rpc.MethodPlanRecovery, func(_ string, request planRequest) (*Plan, error) {
 		_, plan, err := s.planRecovery(request, selectAll)
 		if brokenLink, isBroken := errors.AsType[*brokenLinkError](err); isBroken && request.AcceptsRedirect {
-			return &Plan{Redirect: brokenLink.leaseVoter.Address}, nil
+			return &Plan{Redirect: brokenLink.observer.Address}, nil
 		}
 		return plan, err
 	})

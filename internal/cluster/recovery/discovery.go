@@ -51,16 +51,16 @@ func (s *survey) listUnresponsive() (addresses []string) {
 	return addresses
 }
 
-// brokenLinkError means that lease voter reaches the node at address, which may be part of a quorum, and the coordinator does not.
+// brokenLinkError means that observer reaches the node at address, which may be part of a quorum, and the coordinator does not.
 type brokenLinkError struct {
 	address     string
-	leaseVoter  *clustermap.Node
+	observer    *clustermap.Node
 	coordinator clustermap.NodeID
 }
 
 func (e *brokenLinkError) Error() string {
 	return fmt.Sprintf("%s answers node %d, but not the survey of node %d, so its groups may have a quorum; "+
-		"repair that link, or stop that node", e.address, e.leaseVoter.ID, e.coordinator)
+		"repair that link, or stop that node", e.address, e.observer.ID, e.coordinator)
 }
 
 // checkUnresponsiveNodes returns a brokenLinkError or nil.
@@ -69,7 +69,7 @@ func (s *survey) checkUnresponsiveNodes(coordinator clustermap.NodeID) error {
 	for index, answer := range s.nodes {
 		for _, address := range answer.ReachedAddresses {
 			if slices.Contains(unresponsive, address) {
-				return &brokenLinkError{address: address, leaseVoter: &s.clusterMap.Nodes[index], coordinator: coordinator}
+				return &brokenLinkError{address: address, observer: &s.clusterMap.Nodes[index], coordinator: coordinator}
 			}
 		}
 	}

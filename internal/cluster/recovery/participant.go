@@ -135,7 +135,7 @@ func (s *Service) handleForce(_ string, request forceRequest) (struct{}, error) 
 	current, group := s.Agent.GetMap(), request.Group
 	record := current.GetShard(group.ID)
 	if record == nil || record.Recovery.Generation != group.Recovery.Generation ||
-		slices.ContainsFunc(group.BootstrapNodes, func(bootstrapNode clustermap.BootstrapNode) bool { return current.GetNode(bootstrapNode.Node) == nil }) {
+		slices.ContainsFunc(group.BootstrapNodes, func(bootstrapNode clustermap.NodeIncarnation) bool { return current.GetNode(bootstrapNode.Node) == nil }) {
 		return struct{}{}, fmt.Errorf("the map of node %d does not have generation %d of shard %d", s.Identity.NodeID, group.Recovery.Generation, group.ID)
 	}
 	if err := s.forceGeneration(replication.GetBootstrapMap(current, group), &request); err != nil {

@@ -280,9 +280,9 @@ func (s *survey) chooseMembers(record clustermap.Shard, copies []Copy, isUsable 
 
 // listBootstrapNodes returns the members with their incarnations. One that is not usable gets an incarnation
 // that no node has, so the group never waits for it.
-func (s *survey) listBootstrapNodes(group *Group) (bootstrapNodes []clustermap.BootstrapNode) {
+func (s *survey) listBootstrapNodes(group *Group) (bootstrapNodes []clustermap.NodeIncarnation) {
 	for _, id := range group.Members {
-		bootstrapNode := clustermap.BootstrapNode{Node: id, Incarnation: control.RevokedIncarnation}
+		bootstrapNode := clustermap.NodeIncarnation{Node: id, Incarnation: control.RevokedIncarnation}
 		if s.isServing(id) || group.Shard == clustermap.ControlShard && s.nodes[id-1].isEmpty {
 			bootstrapNode.Incarnation = s.nodes[id-1].Incarnation
 		}
@@ -304,7 +304,7 @@ func (s *survey) listRecipients(group *Group) []clustermap.NodeID {
 // buildChange returns what plan, whose groups have no Problem, changes in the map.
 func (s *survey) buildChange(plan *Plan) (change control.RecoveryChange) {
 	for _, node := range plan.Revoked {
-		change.Revoked = append(change.Revoked, clustermap.BootstrapNode{Node: node.ID, Incarnation: node.Incarnation})
+		change.Revoked = append(change.Revoked, clustermap.NodeIncarnation{Node: node.ID, Incarnation: node.Incarnation})
 	}
 	for index := range plan.Groups {
 		group := &plan.Groups[index]
@@ -318,10 +318,10 @@ func (s *survey) buildChange(plan *Plan) (change control.RecoveryChange) {
 	return change
 }
 
-func (s *survey) listEmptyNodes() (empty []clustermap.BootstrapNode) {
+func (s *survey) listEmptyNodes() (empty []clustermap.NodeIncarnation) {
 	for index, answer := range s.nodes {
 		if answer.isEmpty {
-			empty = append(empty, clustermap.BootstrapNode{Node: s.clusterMap.Nodes[index].ID, Incarnation: answer.Incarnation})
+			empty = append(empty, clustermap.NodeIncarnation{Node: s.clusterMap.Nodes[index].ID, Incarnation: answer.Incarnation})
 		}
 	}
 	return empty

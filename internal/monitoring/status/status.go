@@ -161,7 +161,7 @@ type Node struct {
 	IsDrained            bool  `json:"is_drained"`
 	JournalUsedBytes     int64 `json:"journal_used_bytes"`
 	JournalCapacityBytes int64 `json:"journal_capacity_bytes"`
-	// SSDFill is empty if the SSD has space, or if the node runs an earlier release.
+	// SSDFill is empty if the SSD has space.
 	SSDFill SSDFill `json:"ssd_fill,omitempty"`
 	// ClockErrorSeconds is how far the node's clock is ahead of the cluster time, or behind if negative. It is 0 within half a second.
 	ClockErrorSeconds float64 `json:"clock_error_seconds,omitempty"`

@@ -39,17 +39,17 @@ func (j *Set) CommitAttribution(operation state.Operation) error {
 func (r *Reclaimer) assertReferences(isSelected func(chunkstore.SegmentID) bool) error {
 	byOwner := map[clustermap.ShardID][]*state.Segment{}
 	r.state.RLock()
-	for _, borrowed := range r.state.SelectSegments(func(candidate *state.Segment) bool {
+	for _, shared := range r.state.SelectSegments(func(candidate *state.Segment) bool {
 		return candidate.OwnerShard != 0 && candidate.IsReferenced() && isSelected(candidate.Layout.ID)
 	}) {
-		byOwner[borrowed.OwnerShard] = append(byOwner[borrowed.OwnerShard], borrowed)
+		byOwner[shared.OwnerShard] = append(byOwner[shared.OwnerShard], shared)
 	}
 	r.state.RUnlock()
 	for _, owner := range slices.Sorted(maps.Keys(byOwner)) {
 		for batch := range slices.Chunk(byOwner[owner], freeBatchCount) {
 			adoption := &state.AdoptOperation{Segments: listRecords(batch)}
-			for _, borrowed := range batch {
-				adoption.References = append(adoption.References, state.SegmentReference{Segment: borrowed.Layout.ID, ReferencingShard: r.term.ID, Bytes: borrowed.LiveBytes})
+			for _, shared := range batch {
+				adoption.References = append(adoption.References, state.SegmentReference{Segment: shared.Layout.ID, ReferencingShard: r.term.ID, Bytes: shared.LiveBytes})
 			}
 			if err := sendAttribution(r.term, owner, adoption); err != nil {
 				return err

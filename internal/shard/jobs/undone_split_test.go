@@ -10,7 +10,7 @@ import (
 
 // Shard 2 has survived, 3 is pending again, 4 has reused its ID after the recovery, and the map lacks 5.
 func TestUndoneShardsIncludePendingAndReusedIDs(t *testing.T) {
-	recovery, bootstrapNodes := clustermap.Recovery{Generation: 1}, []clustermap.BootstrapNode{{Node: 1}}
+	recovery, bootstrapNodes := clustermap.Recovery{Generation: 1}, []clustermap.NodeIncarnation{{Node: 1}}
 	clusterMap := &clustermap.Map{
 		Control:       clustermap.Shard{Recovery: recovery},
 		Shards:        []clustermap.Shard{{ID: 1, Recovery: recovery}, {ID: 2, BootstrapNodes: bootstrapNodes}, {ID: 4, BootstrapNodes: bootstrapNodes, Recovery: recovery}},

@@ -44,7 +44,7 @@ type Config struct {
 	GetLevel func() clustermap.Level
 	// Generation is that of the control group in the node's map.
 	Generation clustermap.Generation
-	// IsBootstrapping, if not nil, reports whether the node is still bootstrap its cluster. See Label.FormatTime.
+	// IsBootstrapping, if not nil, reports whether the node is still bootstrapping its cluster. See Label.FormatTime.
 	IsBootstrapping func() bool
 
 	Server      rpc.Server

@@ -145,7 +145,7 @@ func TestUnknownOutcomeRecordsOnlyExistingAccessKey(t *testing.T) {
 				r.Network.BlockLink(other.Address, sender.Address)
 			}
 		})
-		request := control.AdminRequest{Action: control.RevokeCredential, AccessKey: simcluster.SecretKey, Fence: sender.Node.Agent.GetMap().Version}
+		request := control.AdminRequest{Action: control.RevokeCredential, AccessKey: simcluster.SecretKey, ExpectedVersion: sender.Node.Agent.GetMap().Version}
 		r.Sleep(time.Microsecond)
 		if _, err := control.Administer(background, r.Main, r.Admin, []string{sender.Address}, request); !strings.Contains(fmt.Sprint(err), "unknown") {
 			r.Fatalf("the revocation returned %v, expected an unknown outcome", err)

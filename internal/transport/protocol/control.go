@@ -16,7 +16,7 @@ type GetMapRequest struct {
 }
 
 const (
-	// FirstMapVersion is the fence of a change whose caller is not known to have waited at any version.
+	// FirstMapVersion is the expected version of a change whose caller is not known to have waited at any version.
 	FirstMapVersion = 1
 	// RememberedChangeCount is the number of changes of the map over which a retry is deduplicated.
 	RememberedChangeCount = 256
@@ -50,8 +50,8 @@ type BucketRequest struct {
 	// LegalHolds is those to set or release. A release is refused if one was set after the map version KnownVersion.
 	LegalHolds   []clustermap.LegalHold `json:"legal_holds,omitempty"`
 	KnownVersion uint64                 `json:"known_version,omitempty"`
-	// Fence, unless it is 0, is the map version after which what the request changes must be unchanged.
-	Fence uint64 `json:"fence,omitempty"`
+	// ExpectedVersion, unless it is 0, is the map version after which what the request changes must be unchanged.
+	ExpectedVersion uint64 `json:"fence,omitempty"`
 	// SignatureHash, unless it is 0, is equal for the copies of one S3 request.
 	SignatureHash uint32 `json:"signature_hash,omitempty"`
 	// OmitsOtherBuckets allows a response whose map has no bucket but this one.
@@ -66,9 +66,9 @@ type MapResponse struct {
 	// Outcome is OutcomeConditionFailed if a created bucket exists or ClosedVersion differs, and
 	// OutcomeNotFound if a changed bucket does not exist.
 	Outcome Outcome `json:"outcome,omitempty"`
-	// IsFenceStale means that BucketRequest.Fence has stopped this attempt and all later ones.
-	IsFenceStale bool `json:"is_fence_stale,omitempty"`
-	// IsPossibleCopy adds to IsFenceStale that a request with the same SignatureHash may have been applied.
+	// IsVersionStale means that BucketRequest.ExpectedVersion has stopped this attempt and all later ones.
+	IsVersionStale bool `json:"is_fence_stale,omitempty"`
+	// IsPossibleCopy adds to IsVersionStale that a request with the same SignatureHash may have been applied.
 	IsPossibleCopy bool `json:"is_possible_copy,omitempty"`
 	// Map is nil if the caller's known version is current.
 	Map *clustermap.Map `json:"map,omitempty"`

@@ -7,15 +7,15 @@ import (
 	"stripeseal/internal/transport/protocol"
 )
 
-// A request to change the map carries a fence: a version of the map that its sender read while its caller still
+// A request to change the map carries an expected version: a version of the map that its sender read while its caller still
 // waited. The leader refuses the request if one of its subjects has changed after that version. A delayed request thus
 // never replaces a change that started after its caller gave up.
 
 const maxLoggedSubjectCount = 1 << 14
 
-var errStaleFence = errors.New("a subject of the request has changed after its fence")
+var errStaleVersion = errors.New("a subject of the request has changed after its expected version")
 
-var errPossibleCopy = fmt.Errorf("%w, possibly by an earlier copy of the request", errStaleFence)
+var errPossibleCopy = fmt.Errorf("%w, possibly by an earlier copy of the request", errStaleVersion)
 
 // subjectLog has the map version in which each subject has last changed. leader.commitLock guards it.
 type subjectLog struct {
@@ -31,9 +31,9 @@ func (s *subjectLog) prepare(current *state) {
 	}
 }
 
-// applyFence returns the result of a plan, unless fence is stale. A fence of 0 never is.
-// With isLogged, the change makes earlier fences of its subjects stale.
-func (s *subjectLog) applyFence(fence uint64, subjects []string, isLogged bool, plan func(current *state) (*delta, error)) func(current *state) (*delta, error) {
+// requireUnchanged returns the result of a plan, unless expectedVersion is stale. An expected version of 0 never is.
+// With isLogged, the change makes earlier expected versions of its subjects stale.
+func (s *subjectLog) requireUnchanged(expectedVersion uint64, subjects []string, isLogged bool, plan func(current *state) (*delta, error)) func(current *state) (*delta, error) {
 	return func(current *state) (*delta, error) {
 		changes, err := plan(current)
 		if err != nil {
@@ -41,8 +41,8 @@ func (s *subjectLog) applyFence(fence uint64, subjects []string, isLogged bool, 
 		}
 		for _, subject := range subjects {
 			// A logged version is above the current one if its proposal has failed.
-			if changedVersion := min(max(s.firstVersion, s.versions[subject]), current.Version); fence != 0 && changedVersion > fence {
-				return nil, errStaleFence
+			if changedVersion := min(max(s.firstVersion, s.versions[subject]), current.Version); expectedVersion != 0 && changedVersion > expectedVersion {
+				return nil, errStaleVersion
 			}
 		}
 		if !isLogged || len(subjects) == 0 {
@@ -57,8 +57,8 @@ func (s *subjectLog) applyFence(fence uint64, subjects []string, isLogged bool, 
 	}
 }
 
-// detectCopy logs the signature of request as a subject. It replaces errStaleFence of plan with errPossibleCopy if the log has that
-// signature, or does not reach back to the fence.
+// detectCopy logs the signature of request as a subject. It replaces errStaleVersion of plan with errPossibleCopy if the log has that
+// signature, or does not reach back to the expected version.
 func (s *subjectLog) detectCopy(request *protocol.BucketRequest, plan func(current *state) (*delta, error)) func(current *state) (*delta, error) {
 	if request.SignatureHash == 0 {
 		return plan
@@ -68,7 +68,7 @@ func (s *subjectLog) detectCopy(request *protocol.BucketRequest, plan func(curre
 		changes, err := plan(current)
 		if err == nil {
 			s.versions[subject] = changes.Version
-		} else if errors.Is(err, errStaleFence) && max(s.firstVersion, s.versions[subject]) > request.Fence {
+		} else if errors.Is(err, errStaleVersion) && max(s.firstVersion, s.versions[subject]) > request.ExpectedVersion {
 			err = errPossibleCopy
 		}
 		return changes, err

@@ -14,9 +14,9 @@ type mapHistory interface {
 	GetVersionAt(at time.Duration) uint64
 }
 
-// GetMapFence returns the fence for a change of the cluster map: a version that was committed while the caller of ctx still waited.
+// GetExpectedMapVersion returns the expected version for a change of the cluster map: a version that was committed while the caller of ctx still waited.
 // That is version, which has been read before this call, unless the request may have been delayed.
-func (r *Router) GetMapFence(ctx context.Context, version uint64, timeout time.Duration) (uint64, error) {
+func (r *Router) GetExpectedMapVersion(ctx context.Context, version uint64, timeout time.Duration) (uint64, error) {
 	if current := GetWriteOptions(ctx).Ticket; current != nil {
 		return max(current.MapVersion, protocol.FirstMapVersion), ctx.Err()
 	}
