@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/storage/chunkstore"
 )
@@ -30,7 +29,6 @@ func (n *Node) openChunkStore(sources *chunkSources, membership *control.Members
 		FormerNodeID:       n.Identity.FormerNodeID,
 		Generation:         n.Agent.GetMap().Control.Recovery.Generation,
 		IsBootstrapping:    func() bool { return membership.GetIdentity().NeedsBootstrap },
-		GetLevel:           func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
 		GetScrubPeriod: func() time.Duration {
 			return cmp.Or(n.Agent.GetMap().Settings.ScrubPeriod, config.ScrubPeriod)
 		},

@@ -52,9 +52,9 @@ func runSimulation(t *testing.T, seed uint64, diskCount int, test func(n *testNo
 		n.client = NewClient(main, n.network.Attach(main, "client", ""))
 		n.config = Config{
 			Logger: slog.New(slog.DiscardHandler), ClusterID: "cluster", NodeID: 7, MaxChunkSize: testChunkSize,
-			GetLevel:    func() clustermap.Level { return n.level },
-			FindOrphans: func(clustermap.ShardID, clustermap.NodeID, []ChunkID) ([]int, []int, error) { return nil, nil, nil },
-			OnFailure:   func(err error) { t.Errorf("OnFailure(%v)", err) },
+			keepsUnitVersion: func() bool { return n.level < clustermap.Level2 },
+			FindOrphans:      func(clustermap.ShardID, clustermap.NodeID, []ChunkID) ([]int, []int, error) { return nil, nil, nil },
+			OnFailure:        func(err error) { t.Errorf("OnFailure(%v)", err) },
 		}
 		for range diskCount {
 			n.capacityDisks = append(n.capacityDisks, device.NewMemoryDisk())

@@ -40,8 +40,8 @@ type Config struct {
 	// journal/decisions/disk-scheduler.md.
 	IsPacingDisabled bool
 
-	// GetLevel returns the cluster's feature level. Without it the level is 1. It must not block.
-	GetLevel func() clustermap.Level
+	// keepsUnitVersion, unless nil, lets tests create disks of feature level 1 and delay their conversion.
+	keepsUnitVersion func() bool
 	// Generation is that of the control group in the node's map.
 	Generation clustermap.Generation
 	// IsBootstrapping, if not nil, reports whether the node is still bootstrapping its cluster. See Label.FormatTime.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"stripeseal/internal/base/sched"
-	"stripeseal/internal/cluster/clustermap"
 )
 
 const (
@@ -15,15 +14,14 @@ const (
 	upgradeCheckInterval = time.Second
 )
 
-// getWritableVersion returns the disk format that the cluster's feature level allows.
 func (s *Store) getWritableVersion() byte {
-	if s.config.GetLevel != nil && s.config.GetLevel() >= clustermap.Level2 {
-		return blockVersion
+	if s.config.keepsUnitVersion != nil && s.config.keepsUnitVersion() {
+		return unitVersion
 	}
-	return unitVersion
+	return blockVersion
 }
 
-// runUpgrade converts a disk of unitVersion once the feature level allows it. No chunk moves.
+// runUpgrade converts a disk of unitVersion. No chunk moves.
 func (d *capacityDisk) runUpgrade() {
 	for d.store.getWritableVersion() < blockVersion || d.upgradeLabel() != nil {
 		if d.stopped.Wait(context.Background(), d.store.config.Scheduler, upgradeCheckInterval) {
