@@ -49,6 +49,12 @@ With the real binaries, six nodes, one run each. `test/upgrade` builds only vers
 
 Each then finalized to level 3 with health ok.
 
+Five nodes, two of them of version 2.1, lost three SSDs in one run and all five in another. `recover` kept level 2. After a rollback of all nodes, version 2.1
+exported all 3,000 tiles unchanged.
+
+`test/upgrade --nodes 8 --seed 3 --duration 2m` at 910bfbcb, RAM-backed on a shared machine, had no violation in 1.9 million operations, and no error in
+32 upgrades and 24 rollbacks of a node. One pause of two nodes stalled a read for 1.66 s.
+
 ## What failed
 
 - Six recovery scenarios used level 1 only to have no checkpoint. Rejecting checkpoint writes instead kept a scenario's segments from being freed, so

@@ -68,7 +68,7 @@ func TestRevokedAdministratorChangesNothingWhenAPartitionEnds(t *testing.T) {
 	for name, sendRequest := range map[string]func(c revocationCase, former rpc.Transport) bool{
 		"credential": func(c revocationCase, former rpc.Transport) bool {
 			// With a fence, Administer does not read the map first.
-			created.Fence = c.Machines[0].Node.Agent.GetMap().Version
+			created.ExpectedVersion = c.Machines[0].Node.Agent.GetMap().Version
 			_, err := control.Administer(background, c.Main, former, c.island[:1], created)
 			return err == nil
 		},
