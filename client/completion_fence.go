@@ -31,6 +31,7 @@ func (c *Client) commitParts(ctx context.Context, upload uploadRef, target Tile,
 	if !router.HasCaller(ctx) {
 		return c.commitUpload(ctx, upload, target)
 	}
+	ctx = router.ChangeWriteOptions(ctx, func(options *router.WriteOptions) { options.IsUnrepeatable = true })
 	var checkError error
 	info, err := c.commitUpload(router.WithFenceCheck(ctx, func() error {
 		checkError = c.checkOmittedParts(ctx, upload, parts)

@@ -62,10 +62,14 @@ the history, which would remove one record for each apply.
 - A child of a level 3 split took an inherited history for complete, although it began at a level 2 split 100 ms earlier.
   Random seed 54 found that.
 - A restarted catalog leader confirmed another replica's age by its own clock, which had no sample that old.
+- A stop and a gain of one clock cancelled between two samples, and a deleted tile returned (the tester's probe, 1 of 100
+  seeds). A gain in the adjacent intervals now voids the sample before the change.
+- A superseded write leaves no invocation ID. The retry of a put is then simply applied, but that of a completion got 404.
+  An SDK's completion is no longer superseded.
 - At level 2, a lost slice first gave an unknown outcome after any failover. That could fail a request in a rolling upgrade.
 
 ## Not covered
 
-- One machine whose clock stops and then runs fast between two samples, by the same amount.
+- One machine whose clock stops and starts to run fast between the same two samples. Closing that needs a sample after each write.
 - A Go client with a fast clock overstates the age of its own call.
 - An idle shard trims its history only with its next write.

@@ -32,6 +32,12 @@ const (
 // peerSample says that a peer's clock showed wallTime between two local times.
 type peerSample struct{ wallTime, sentAt, receivedAt time.Duration }
 
+// hasGained reports whether the local clock has certainly run fast between two samples.
+func hasGained(first, last peerSample) bool {
+	gap := last.sentAt - first.receivedAt
+	return last.wallTime-first.wallTime < gap-gap/DriftDivisor
+}
+
 // peerClock is the samples of one peer, oldest first. There is at least one.
 type peerClock struct {
 	address string
@@ -73,6 +79,10 @@ func (p *peerClock) getMinElapsed(localTime time.Duration) (elapsed time.Duratio
 	}
 	for _, base := range after {
 		elapsed = max(elapsed, p.getLatest().wallTime-base.wallTime)
+	}
+	// A clock that runs fast before or after the interval of localTime may hide a stop in it.
+	if len(before) > 0 && hasGained(before[0], before[len(before)-1]) || hasGained(after[0], p.getLatest()) {
+		return elapsed
 	}
 	for _, base := range before {
 		// If the local clock has lost time after base, that may have been before localTime.

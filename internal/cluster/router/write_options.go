@@ -16,6 +16,8 @@ type WriteOptions struct {
 	Caller Caller
 	// Step differs between the writes of one call that may have the same key. See protocol.InvocationID.DeriveStepID.
 	Step uint64
+	// IsUnrepeatable means that a retry of the call cannot make the write again. See protocol.Call.NeedsLogEntry.
+	IsUnrepeatable bool
 	// Ticket is nil unless the request has one.
 	Ticket *TicketRequest
 	// IsCreateOnly gives the write protocol.ProtectionCreateOnly. A gateway sends with its node's identity, so the leader

@@ -30,6 +30,7 @@ func (w *writeState) setTrailer(node *clustermap.Node, fence fenceSample, waitin
 	if w.options.Caller != nil {
 		known := w.options.Caller.GetTiming()
 		trailer.Call = protocol.Call{InvocationID: w.options.GetInvocationID(), IsRetry: known.IsRetry, ConnectionID: known.ConnectionID}
+		trailer.Call.NeedsLogEntry = w.options.IsUnrepeatable && trailer.Call.InvocationID.IsSet()
 		trailer.Signature = protocol.Signature{SignedAt: known.SignedAt, Age: known.SignatureAge, IsUnique: known.IsSignatureUnique}
 		trailer.Signature.MayHaveWaited = known.StartedAt-known.Deadline > protocol.MaxReadDelay
 		trailer.Timing.IsLate = waitingAt <= fence.receivedAt

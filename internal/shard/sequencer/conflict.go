@@ -14,7 +14,7 @@ import (
 // Its caller was then still waiting after the refused call began, whatever any clock shows. The write history must
 // also date the other write after that beginning, because it will have no other trace of it.
 func (p *Sequencer) supersedes(other, refused *WritePrecondition) bool {
-	if other == nil || !other.canSupersede() || !slices.Contains(other.Keys, refused.Keys[0]) {
+	if other == nil || refused.Call.NeedsLogEntry || !other.canSupersede() || !slices.Contains(other.Keys, refused.Keys[0]) {
 		return false
 	}
 	record, isRecorded := p.refusals.find(refused.ID)

@@ -229,3 +229,38 @@ func TestSDKRetryOfABucketChangeGetsItsFirstResult(t *testing.T) {
 		}
 	})
 }
+
+// The retry of a completion finds its upload closed, so only the write history can show that it has succeeded.
+func TestSDKCompletionOfAContendedKeyIsInTheHistory(t *testing.T) {
+	runHistoryTrial(t, clustermap.Settings{}, func(r *trial, gateway *client.Client) {
+		const key = "slide/0"
+		isStopped, successCount := false, 0
+		overwrite := func() {
+			for ; !isStopped; r.Sleep(time.Millisecond) {
+				r.Require(r.observer.putTiles(background, r.newTile(key, 100)))
+			}
+		}
+		r.runParallel(overwrite, overwrite, func() {
+			for index := range 20 {
+				uploadID, err := gateway.CreateUpload(background, simcluster.Bucket, key, client.Attributes{})
+				r.Require(err)
+				part, err := gateway.UploadPart(background, simcluster.Bucket, uploadID, 1, newObject(key, r.newObjectContent(100)))
+				r.Require(err)
+				first, retry := r.newSDKAttempt(fmt.Sprint(index), 1), r.newSDKAttempt(fmt.Sprint(index), 2)
+				_, err = gateway.CompleteUpload(first, simcluster.Bucket, key, uploadID, []client.Part{part}, client.Attributes{}, client.Condition{})
+				if errors.Is(err, client.ErrRefused) {
+					continue
+				}
+				r.Require(err)
+				successCount++
+				if completedAt, err := gateway.FindEarlierAttempt(retry, simcluster.Bucket, key, [16]byte{}); completedAt.IsZero() {
+					r.Fatalf("completion %d has succeeded, but FindEarlierAttempt returned no time and %v", index, err)
+				}
+			}
+			isStopped = true
+		})
+		if successCount < 10 {
+			r.Fatalf("%d of 20 completions succeeded, expected at least 10", successCount)
+		}
+	})
+}

@@ -57,6 +57,8 @@ type Call struct {
 	InvocationID InvocationID
 	// IsRetry means that the SDK may have made an earlier attempt.
 	IsRetry bool
+	// NeedsLogEntry means that a retry can succeed only by finding the write in the history, so that nothing may supersede it.
+	NeedsLogEntry bool
 	// HasTicket means that the call changes each key at most once, and that its first attempt has the fence of its ticket.
 	HasTicket bool
 	// ConnectionID is equal only in the writes of one connection, which sends those of a key one after the other.
@@ -96,10 +98,10 @@ func (s *Signature) IsOld() bool { return s.Age > MaxFreshSignatureAge }
 func (t *WriteTrailer) MayBeAbandoned() bool { return t.Timing.IsLate || t.Signature.IsOld() }
 
 // listFlags returns the fields that are encoded as bits, from the lowest.
-func (t *WriteTrailer) listFlags(hasInvocationID *bool) [7]*bool {
+func (t *WriteTrailer) listFlags(hasInvocationID *bool) [8]*bool {
 	return [...]*bool{
 		hasInvocationID, &t.Call.IsRetry, &t.Call.HasTicket, &t.Timing.IsLate, &t.Timing.PrecedesTerm,
-		&t.Signature.MayHaveWaited, &t.Signature.IsUnique,
+		&t.Signature.MayHaveWaited, &t.Signature.IsUnique, &t.Call.NeedsLogEntry,
 	}
 }
 

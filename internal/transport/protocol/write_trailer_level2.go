@@ -6,7 +6,8 @@ import (
 
 // This file has the WriteTrailer of feature level 2, which nodes and Go clients of version 2.1 send and read. It has no
 // field for two purposes, so their requests are writes that cannot succeed: PurposeResolve has an empty first key, and
-// PurposeFindCopy has CopyProbeMD5. Nor has it one for Call.IsRetry, or for Signature.IsUnique without an invocation ID.
+// PurposeFindCopy has CopyProbeMD5. Nor has it one for Call.IsRetry or Call.NeedsLogEntry, or for
+// Signature.IsUnique without an invocation ID.
 
 // CopyProbeMD5 is the MD5 of no tile. It is the ExpectedMD5 of a put that stands for PurposeFindCopy.
 var CopyProbeMD5 = [16]byte([]byte("\x00copy probe\x00\x00\x00\x00\x00"))

@@ -1,0 +1,30 @@
+package clock
+
+import (
+	"testing"
+	"time"
+)
+
+// Each case has the peer's time at the local times 0, 6, 12 and 18 s, and at an event at 9 s.
+func TestConfirmedElapsedTimeIsALowerBound(t *testing.T) {
+	for name, test := range map[string]struct {
+		wallTimes           [4]time.Duration
+		eventTime, expected time.Duration
+	}{
+		"right":              {[...]time.Duration{0, 6, 12, 18}, 9, 9},
+		"fast":               {[...]time.Duration{0, 4, 8, 12}, 6, 4},
+		"stopped":            {[...]time.Duration{0, 6, 14, 20}, 11, 6},
+		"stopped, then fast": {[...]time.Duration{0, 6, 12, 16}, 10, 4},
+		"fast, with a stop":  {[...]time.Duration{0, 4, 10, 16}, 8, 6},
+	} {
+		var peer peerClock
+		for index, wallTime := range test.wallTimes {
+			localTime := time.Duration(index) * 6 * time.Second
+			peer.add(peerSample{wallTime * time.Second, localTime, localTime})
+		}
+		elapsed, exact := peer.getMinElapsed(9*time.Second), (test.wallTimes[3]-test.eventTime)*time.Second
+		if elapsed != test.expected*time.Second || elapsed > exact {
+			t.Errorf("%s: %v are confirmed, expected %v of %v", name, elapsed, test.expected*time.Second, exact)
+		}
+	}
+}
