@@ -66,6 +66,8 @@ the history, which would remove one record for each apply.
   seeds). A gain in the adjacent intervals now voids the sample before the change.
 - A superseded write leaves no invocation ID. The retry of a put is then simply applied, but that of a completion got 404.
   An SDK's completion is no longer superseded.
+- At level 2, a parent's restarted replica took its range from the current map, so it seemed to have applied the handoff,
+  and answered from an empty history (seed 33 of that probe).
 - At level 2, a lost slice first gave an unknown outcome after any failover. That could fail a request in a rolling upgrade.
 
 ## Not covered

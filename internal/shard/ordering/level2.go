@@ -77,7 +77,7 @@ func (n *Node) serveLevel2History(incoming rpc.Request) ([][]byte, error) {
 		return nil, codec.ErrMalformedRequest
 	case replica == nil:
 		return nil, errNoReplica
-	case !replica.HasApplied(position), childStart != "" && view.GetRange().Contains(childStart):
+	case !replica.HasApplied(position), childStart != "" && !view.HasHandedOff(childStart):
 		return nil, nil
 	}
 	history, answerCount := view.GetHistory(), len(keys)

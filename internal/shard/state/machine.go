@@ -131,10 +131,10 @@ type Machine struct {
 	scheduler sched.Scheduler
 	store     kv.Store
 	id        clustermap.ShardID
-	// initialKeys is the range until the shard has a range state record.
-	initialKeys tile.Range
-	rangeState  atomic.Pointer[RangeState]
-	history     writehistory.History
+	// initialRangeState has the range of the cluster map. It applies until the shard has a range state record.
+	initialRangeState RangeState
+	rangeState        atomic.Pointer[RangeState]
+	history           writehistory.History
 
 	// applyMutex is held while the index and usage change together. It is taken before mutex.
 	applyMutex sync.Mutex
@@ -155,7 +155,7 @@ type Machine struct {
 
 // NewMachine returns a Machine that is empty until Load.
 func NewMachine(scheduler sched.Scheduler, store kv.Store, shard clustermap.Shard) *Machine {
-	return &Machine{scheduler: scheduler, store: store, id: shard.ID, initialKeys: shard.Range}
+	return &Machine{scheduler: scheduler, store: store, id: shard.ID, initialRangeState: RangeState{Keys: shard.Range}}
 }
 
 // Load is described at replication.StateMachine.
@@ -166,7 +166,7 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 	defer m.mutex.Unlock()
 	m.totals, m.urgentKeys = Totals{}, map[tile.RoutingKey]struct{}{}
 	m.payloads, m.segments = map[uint64]*Payload{}, map[chunkstore.SegmentID]*Segment{}
-	m.rangeState.Store(&RangeState{Keys: m.initialKeys})
+	m.rangeState.Store(&m.initialRangeState)
 
 	span := codec.GetRecordSpan(m.id)
 	iterator, err := m.store.NewIterator(span)

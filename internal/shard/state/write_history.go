@@ -3,6 +3,7 @@ package state
 import (
 	"time"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
@@ -18,6 +19,13 @@ func (v View) GetHistory() *writehistory.History { return &v.machine.history }
 // GetPosition returns the position of one of the shard's fences.
 func (v View) GetPosition(fence protocol.Fence) writehistory.Position {
 	return writehistory.NewPosition(v.machine.rangeState.Load().Depth, fence)
+}
+
+// HasHandedOff reports whether the replica has applied the handoff of key to a child. The range of one that is behind
+// may be from a later cluster map.
+func (v View) HasHandedOff(key tile.RoutingKey) bool {
+	current := v.machine.rangeState.Load()
+	return current != &v.machine.initialRangeState && !current.Keys.Contains(key)
 }
 
 func (m *Machine) loadHistory() error {
