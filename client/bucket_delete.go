@@ -75,7 +75,7 @@ func (c *Client) startDeletionRenewals(name string) (finished *sched.Event) {
 }
 
 func (c *Client) deleteClosedBucket(ctx context.Context, closed *clustermap.Map, request protocol.BucketRequest) error {
-	if err := c.fenceShards(ctx, closed, rpc.MethodFenceBucket, protocol.FenceBucketRequest{Bucket: request.Name, MapVersion: request.ClosedVersion}); err != nil {
+	if err := c.fenceBucket(ctx, closed, protocol.FenceBucketRequest{Bucket: request.Name, MapVersion: request.ClosedVersion}); err != nil {
 		return err
 	}
 	if err := c.checkBucketEmpty(ctx, request.Name); err != nil {
@@ -92,6 +92,20 @@ func (c *Client) deleteClosedBucket(ctx context.Context, closed *clustermap.Map,
 		return fmt.Errorf("%w: uploads were aborted, but the bucket was not deleted: %s", ErrUnknownOutcome, err.Error())
 	}
 	return err
+}
+
+// fenceBucket fences every shard of clusterMap. A shard refuses while it hands off a part of the catalog, whose new
+// shard then needs the fence too.
+func (c *Client) fenceBucket(ctx context.Context, clusterMap *clustermap.Map, fence protocol.FenceBucketRequest) error {
+	for deadline := c.scheduler.Now() + c.timeout; ; {
+		err := c.fenceShards(ctx, clusterMap, rpc.MethodFenceBucket, fence)
+		if !errors.Is(err, errWrongShard) || c.scheduler.Now() >= deadline {
+			return err
+		}
+		if clusterMap, err = c.refreshMap(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 func (c *Client) checkBucketEmpty(ctx context.Context, name string) error {
