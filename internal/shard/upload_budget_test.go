@@ -12,6 +12,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/testing/simcluster"
 )
@@ -21,8 +22,11 @@ const maxAmplification = 2.0
 // wearSample is the cumulative capacity bytes, repair excluded, and sealed logical bytes.
 type wearSample struct{ capacityBytes, sealedBytes int64 }
 
+// sampleWear does not wait for a demoted node. That takes a reclaim time, so the load would not be steady.
 func (m *model) sampleWear() wearSample {
-	current := m.WaitUntilHealthy()
+	current := m.WaitForStatus("a leader of every shard", time.Minute, func(current *status.Status) bool {
+		return current.HasAllShards()
+	})
 	written := current.CapacityBytesWritten
 	return wearSample{written.GetTotal() - written["repair"], current.LogicalBytesSealed}
 }
