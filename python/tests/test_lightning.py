@@ -1,11 +1,13 @@
 """A resumed Lightning run gets the batches of an uninterrupted one. The package must be installed."""
 
+import json
+import os
 import pickle
 from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import chain, islice, repeat
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 from unittest.mock import Mock, patch
 
 import pytest
@@ -226,13 +228,15 @@ class IteratingModule(CombinedModule):
         return super().training_step(next(dataloader_iter)[0])
 
 
-@pytest.mark.parametrize(("module_type", "batch_count"), [(EarlyStoppingModule, 9), (IteratingModule, 21)])
-def test_next_epoch_gets_batch_that_module_has_not_received(
-    dataset: ShuffledTiles, tmp_path: Path, module_type: type[CombinedModule], batch_count: int
-) -> None:
-    module = module_type(partial(combine_with_unsized_loader, dataset))
+def test_next_epoch_gets_batch_that_module_has_not_received(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    module = EarlyStoppingModule(partial(combine_with_unsized_loader, dataset))
     create_trainer(tmp_path).fit(module)
-    assert module.batches == list_consecutive_batches(dataset, batch_count)
+    assert module.batches == list_consecutive_batches(dataset, 9)
+
+
+def test_dataloader_iter_of_several_loaders_is_refused(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    with pytest.raises(RuntimeError, match="only training loader"):
+        create_trainer(tmp_path).fit(IteratingModule(partial(combine_with_unsized_loader, dataset)))
 
 
 def test_checkpoint_of_run_that_fails_before_training_keeps_position(dataset: ShuffledTiles, tmp_path: Path) -> None:
@@ -335,16 +339,6 @@ def test_sample_before_epoch_changes_no_batch(dataset: ShuffledTiles, tmp_path: 
     assert module.batches == list_consecutive_batches(dataset, 15)
 
 
-def test_sample_between_epochs_of_loader_repeats_no_batch(dataset: ShuffledTiles, tmp_path: Path) -> None:
-    loader = TileLoader(dataset)
-    loader.load_state_dict(loader.state_dict() | {"batch_index": 2})
-    module, expected = SamplingModule(lambda: loader), list_consecutive_batches(dataset, 17)
-    create_trainer(tmp_path, limit_train_batches=4).fit(module)
-    # The hook takes the batches 5, 10 and 15, each the first of one of the loader's epochs.
-    assert module.batches == expected[2:5] + expected[6:10] + expected[11:15] + expected[16:]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
 def test_sample_between_epochs_of_loader_omits_no_batch(dataset: ShuffledTiles, tmp_path: Path) -> None:
     loader = TileLoader(dataset)
     loader.load_state_dict(loader.state_dict() | {"batch_index": 2})
@@ -389,12 +383,12 @@ class EpochSettingModule(CombinedModule):
         loaders[0].set_epoch(10 * self.current_epoch)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
-def test_set_epoch_in_hook_applies_to_resumed_run_beside_unsized_loader(dataset: ShuffledTiles, tmp_path: Path) -> None:
+def test_set_epoch_after_prefetch_is_refused(dataset: ShuffledTiles, tmp_path: Path) -> None:
     original, resumed = (EpochSettingModule(partial(combine_with_unsized_loader, dataset)) for _ in range(2))
     create_trainer(tmp_path).fit(original)
-    create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "step=14.ckpt")
-    assert resumed.batches == original.batches[14:]
+    with pytest.raises(RuntimeError, match="call set_epoch in train_dataloader"):
+        create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "step=14.ckpt")
+    assert resumed.batches == []
 
 
 class PairModule(RecordingModule):
@@ -423,7 +417,7 @@ def test_other_parameters_within_epoch_need_set_epoch(dataset: ShuffledTiles, tm
 
 def test_callback_is_pickled_for_spawned_ranks(tmp_path: Path) -> None:
     trainer = pickle.loads(pickle.dumps(create_trainer(tmp_path)))
-    assert "TileLoaderRestorer" in [callback.state_key for callback in trainer.callbacks]
+    assert "TileLoaderCallback" in [callback.state_key for callback in trainer.callbacks]
 
 
 @pytest.mark.parametrize("state", [None, 3])
@@ -436,7 +430,104 @@ def test_run_without_tile_loader_resumes(tmp_path: Path, state: object) -> None:
     assert len(resumed.batches) == 4
 
 
-def test_lightning_1_gets_no_callback(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("pytorch_lightning.__version__", "1.9.4")
+@pytest.mark.parametrize("version", ["1.9.4", "2.99.0"])
+def test_unsupported_version_refuses_only_tile_loaders(
+    dataset: ShuffledTiles, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, version: str
+) -> None:
+    monkeypatch.setattr("pytorch_lightning.__version__", version)
+    with pytest.raises(RuntimeError, match=f"pytorch_lightning {version}; run: pip install 'pytorch-lightning>="):
+        create_trainer(tmp_path).fit(RecordingModule(partial(TileLoader, dataset)))
+    module = RecordingModule(partial(DataLoader, dataset, batch_size=None))
+    create_trainer(tmp_path).fit(module)
+    assert len(module.batches) == 15
+
+
+def test_trainer_without_tile_loader_keeps_callbacks_and_checkpoint(tmp_path: Path) -> None:
     trainer: Any = create_trainer(tmp_path)
-    assert "TileLoaderRestorer" not in [callback.state_key for callback in trainer.callbacks]
+    callbacks = list(trainer.callbacks)
+    trainer.fit(RecordingModule(partial(DataLoader, UnsizedDataset(2))))
+    assert trainer.callbacks == callbacks
+    checkpoint_text = repr(torch.load(tmp_path / "step=2.ckpt")).replace(str(tmp_path), "")
+    assert "stripeseal" not in checkpoint_text
+    assert "TileLoader" not in checkpoint_text
+
+
+def create_trainer_without_entry_points(directory: Path, **options: Any) -> Trainer:
+    trainer: Any = create_trainer(directory, **options)
+    trainer.callbacks = [callback for callback in trainer.callbacks if callback.state_key != "TileLoaderCallback"]
+    return cast(Trainer, trainer)
+
+
+def test_package_without_entry_points_trains_but_refuses_to_resume(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    original, resumed = (RecordingModule(partial(TileLoader, dataset)) for _ in range(2))
+    create_trainer_without_entry_points(tmp_path, limit_train_batches=3).fit(original)
+    assert original.batches == list_consecutive_batches(dataset, 9)
+    with pytest.raises(RuntimeError, match="install the stripeseal package"):
+        create_trainer_without_entry_points(tmp_path / "refused").fit(resumed, ckpt_path=tmp_path / "step=3.ckpt")
+    create_trainer(tmp_path / "resumed", limit_train_batches=3).fit(resumed, ckpt_path=tmp_path / "step=3.ckpt")
+    assert resumed.batches == original.batches[3:]
+
+
+def test_wrapped_loader_is_refused(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    wrapper: Any = map(sorted, TileLoader(dataset))
+    with pytest.raises(RuntimeError, match="give Lightning the TileLoader itself"):
+        create_trainer(tmp_path).fit(RecordingModule(lambda: wrapper))
+
+
+def test_sample_before_fit_is_refused_until_position_is_confirmed(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    loader = TileLoader(dataset)
+    sample, module = next(iter(loader)), RecordingModule(lambda: loader)
+    with pytest.raises(RuntimeError, match="batch_index=1; read samples from another loader"):
+        create_trainer(tmp_path).fit(module)
+    loader.load_state_dict(loader.state_dict())
+    create_trainer(tmp_path).fit(module)
+    assert [sample, *module.batches] == list_consecutive_batches(dataset, 15)
+
+
+def test_loader_that_is_listed_twice_is_refused(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    loaders: Any = [TileLoader(dataset)] * 2
+    with pytest.raises(RuntimeError, match="list the loader once"):
+        create_trainer(tmp_path).fit(CombinedModule(lambda: loaders))
+
+
+def test_checkpoint_without_loader_state_needs_set_epoch(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    create_trainer(tmp_path).fit(RecordingModule(partial(DataLoader, dataset, batch_size=None)))
+    loader = TileLoader(dataset)
+    module = RecordingModule(lambda: loader)
+    with pytest.raises(ValueError, match="set_epoch first"):
+        create_trainer(tmp_path / "refused").fit(module, ckpt_path=tmp_path / "step=5.ckpt")
+    loader.set_epoch(1)
+    create_trainer(tmp_path / "resumed").fit(module, ckpt_path=tmp_path / "step=5.ckpt")
+    assert module.batches == list_consecutive_batches(dataset, 15)[5:]
+
+
+def test_checkpoint_of_version_2_1_resumes(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    original, resumed = (RecordingModule(partial(TileLoader, dataset)) for _ in range(2))
+    create_trainer(tmp_path, limit_train_batches=3).fit(original)
+    checkpoint = torch.load(tmp_path / "step=3.ckpt")
+    del checkpoint["stripeseal_loaders"]
+    torch.save(checkpoint, tmp_path / "old.ckpt")
+    create_trainer(tmp_path / "resumed", limit_train_batches=3).fit(resumed, ckpt_path=tmp_path / "old.ckpt")
+    assert resumed.batches == original.batches[3:]
+
+
+class RankModule(RecordingModule):
+    def on_train_end(self) -> None:
+        Path(self.trainer.default_root_dir, f"rank-{self.global_rank}.json").write_text(json.dumps(self.batches))
+
+
+def test_ddp_ranks_resume_within_epoch(dataset: ShuffledTiles, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+
+    def run_ranks(checkpoint_path: Path | None) -> list[list[list[str]]]:
+        options = {"devices": 2, "strategy": "ddp_spawn", "limit_train_batches": 2, "default_root_dir": tmp_path}
+        with patch.dict(os.environ):  # Lightning sets MASTER_PORT.
+            module = RankModule(partial(TileLoader, dataset))
+            create_trainer(tmp_path, 1, **options).fit(module, ckpt_path=checkpoint_path)
+        return [json.loads((tmp_path / f"rank-{rank}.json").read_text()) for rank in range(2)]
+
+    ranks = run_ranks(None)
+    # Each rank has 3 batches in an epoch of the loader.
+    assert len({key for batches in ranks for batch in batches[:3] for key in batch}) == 50
+    assert len({key for batches in ranks for batch in batches[3:] for key in batch}) == 50
+    assert run_ranks(tmp_path / "step=1.ckpt") == [batches[1:] for batches in ranks]

@@ -43,19 +43,12 @@ def test_epoch_ends_with_its_last_batch(dataset: ShuffledTiles) -> None:
         assert list(resumed) == expected[3]
 
 
-def test_sampler_sets_only_the_first_epoch(dataset: ShuffledTiles) -> None:
-    """The calls are Lightning's after a checkpoint between epochs, and then after one within an epoch."""
-    expected = read_epochs(TileLoader(dataset), 3)
-    loader = TileLoader(dataset)
-    initial_state, batches = loader.state_dict(), iter(loader)
-    loader.sampler.set_epoch(2)
-    assert list(islice(batches, 4)) == expected[2][:4]
-    loader.sampler.set_epoch(3)
-    assert list(loader) == expected[2][4:]
-    resumed = TileLoader(dataset)
-    resumed.load_state_dict(initial_state | {"batch_index": 4})
-    resumed.sampler.set_epoch(1)
-    assert list(resumed) == expected[0][4:]
+def test_second_iterator_does_not_move_first_with_persistent_workers(dataset: ShuffledTiles) -> None:
+    loader = TileLoader(dataset, num_workers=2, persistent_workers=True)
+    batches = iter(loader)
+    first_batches = list(islice(batches, 3))
+    next(iter(loader))
+    assert [*first_batches, *batches] == list(TileLoader(dataset, num_workers=2))
 
 
 @pytest.mark.parametrize("copy_dataset", [copy.deepcopy, lambda dataset: pickle.loads(pickle.dumps(dataset))])

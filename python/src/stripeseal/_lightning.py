@@ -1,213 +1,273 @@
-"""The callback that Lightning adds to each Trainer, through the entry points in pyproject.toml."""
+"""Serves a TileLoader to a Lightning Trainer.
 
+Lightning fetches batches that it never trains, so no iteration within a Trainer moves the position of a training
+loader. A callback moves it when a step ends, and raises before a step whose batch is not at that position.
+"""
+
+import inspect
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from functools import partial
 from importlib import import_module
-from itertools import chain
 from typing import Any
-from weakref import ref
 
-from stripeseal.torch import TileLoader, _started_loaders
+from stripeseal._lightning_caller import LightningCaller, find_lightning_caller
+from stripeseal._versions import check_version, is_version_supported
+from stripeseal.torch import TileLoader
+
+_CHECKPOINT_KEY = "stripeseal_loaders"
 
 # These distinguish the state of a TileLoader from those of other loaders.
 _STATE_KEYS = {"index", "epoch", "batch_index", "buffer_size"}
 
+_MISSING_CALLBACK_MESSAGE = (
+    "the Trainer lacks the callback that keeps the position of a TileLoader; install the stripeseal package with pip, "
+    "so that Lightning finds its entry points, and keep TileLoaderCallback in trainer.callbacks"
+)
 
-def _get_loop_state(checkpoint: dict[str, Any]) -> Any:
-    return checkpoint.get("loops", {}).get("fit_loop", {}).get("state_dict", {})
+
+def create_iterator(loader: TileLoader, caller: LightningCaller) -> Iterator[Any]:
+    """Return the batches that `caller` must get from `loader`."""
+    check_version(caller.package)
+    trainer = caller.trainer
+    is_training_loader = loader in _list_tile_loaders(caller.package, trainer.train_dataloader)
+    if not caller.is_loop:
+        return loader._read_batches(*loader._get_position()) if is_training_loader else loader._consume_batches()
+    if trainer.predicting:
+        return loader._read_batches(*loader._get_position())
+    if trainer.training and is_training_loader:
+        return _create_training_iterator(loader, caller)
+    if trainer.training and loader not in _list_tile_loaders(caller.package, trainer.val_dataloaders):
+        raise RuntimeError(
+            "another iterable wraps the training TileLoader, so its trained batches are unknown; give Lightning "
+            "the TileLoader itself, and transform batches in collate or on_before_batch_transfer"
+        )
+    return loader._read_batches(loader.epoch, 0)
 
 
-def _filter_states(states: list[Any]) -> list[dict[str, Any]]:
+def _create_training_iterator(loader: TileLoader, caller: LightningCaller) -> Iterator[Any]:
+    trainer = caller.trainer
+    callback = next((callback for callback in trainer.callbacks if isinstance(callback, _TileLoaderCallback)), None)
+    if callback is None and caller.is_tuner:
+        return _generate_tuning_batches(loader, loader.epoch + trainer.current_epoch)
+    # A new callback is sufficient only if it has missed neither a checkpoint nor a step.
+    if callback is None and (trainer.ckpt_path is not None or trainer.global_step > 0):
+        raise RuntimeError(_MISSING_CALLBACK_MESSAGE)
+    return (callback or _create_callback(caller.package)).create_iterator(trainer, loader)
+
+
+def _generate_tuning_batches(loader: TileLoader, epoch: int) -> Iterator[Any]:
+    """A tuner removes all callbacks while it trains, and then discards its steps."""
+    for batch in loader._read_batches(epoch, 0):
+        if (caller := find_lightning_caller()) and not caller.is_tuner:
+            raise RuntimeError(_MISSING_CALLBACK_MESSAGE)
+        yield batch
+
+
+def _list_loaders(package: str, collection: Any) -> list[Any]:
+    return list(import_module(f"{package}.utilities").CombinedLoader(collection).flattened)
+
+
+def _list_tile_loaders(package: str, collection: Any) -> list[TileLoader]:
+    return [loader for loader in _list_loaders(package, collection) if isinstance(loader, TileLoader)]
+
+
+def _read_states(checkpoint: dict[str, Any]) -> list[dict[str, Any]]:
+    """A checkpoint of version 2.1 has only Lightning's own list of the states of all loaders."""
+    loop_states = checkpoint.get("loops", {}).get("fit_loop", {}).get("state_dict", {}).get("combined_loader", [])
+    states = checkpoint.get(_CHECKPOINT_KEY, loop_states)
     return [state for state in states if isinstance(state, dict) and state.keys() >= _STATE_KEYS]
 
 
-def _takes_dataloader_iter(trainer: Any) -> bool:
-    """Such a training step has another fetcher, and may take any number of batches."""
-    return not hasattr(trainer.fit_loop._data_fetcher, "prefetch_batches")
+def _check_position_source(loader: TileLoader) -> None:
+    if loader._position_source == "iteration" and loader.batch_index > 0:
+        raise RuntimeError(
+            f"an iteration outside training left the TileLoader at batch_index={loader.batch_index}; read samples "
+            "from another loader, or call loader.load_state_dict(loader.state_dict()) to train from there"
+        )
 
 
-def _get_prefetched_batches(trainer: Any) -> Any:
-    """Lightning fetches one batch ahead if the combined loader has no length, starting in setup_data."""
-    return getattr(trainer.fit_loop._data_fetcher, "batches", [])
+@dataclass
+class _FetchQueue:
+    """The positions of the batches that the training loop has fetched from `loader`, and not yet trained."""
+
+    loader: TileLoader
+    positions: deque[tuple[int, int]] = field(default_factory=deque)
+    has_iterator_ended: bool = False
+
+    def generate_batches(self, trainer: Any) -> Iterator[Any]:
+        # Lightning keeps a prefetched batch only when it cycles a loader whose iterator has ended.
+        if not self.has_iterator_ended:
+            self.positions.clear()
+        self.has_iterator_ended = False
+        while not self.has_iterator_ended:
+            position = self._get_fetch_position()
+            for batch in self.loader._read_batches(*position):
+                self.positions.append(position)
+                position = self.loader._get_next_position(*position)
+                yield batch
+                if position[1] > 0 and position != self._get_fetch_position():
+                    break  # A hook has called set_epoch or load_state_dict.
+            else:
+                # Lightning neither validates nor steps its schedulers after fewer than num_training_batches, so a
+                # limited epoch continues with the loader's next epoch.
+                self.has_iterator_ended = position[1] > 0 or trainer.num_training_batches >= len(self.loader)
+
+    def check_next_batch(self, max_fetch_count: int) -> None:
+        _check_position_source(self.loader)
+        if not self.positions and self.has_iterator_ended:
+            return  # In the mode max_size, a loader that has ended takes no part in later steps.
+        if not 1 <= len(self.positions) <= max_fetch_count:
+            raise RuntimeError(
+                f"Lightning fetched {len(self.positions)} batches of a TileLoader for one step; list the loader once "
+                "in train_dataloader, and do not iterate over its CombinedLoader in a hook"
+            )
+        if self.positions[0] != self.loader._get_position():
+            raise RuntimeError(
+                f"the TileLoader moved to (epoch, batch_index)={self.loader._get_position()} after Lightning had "
+                f"fetched {self.positions[0]}; call set_epoch in train_dataloader, or give each training loader a "
+                "length, so that Lightning does not prefetch"
+            )
+
+    def commit_batches(self, max_count: int) -> None:
+        for _ in range(min(max_count, len(self.positions))):
+            # The positions differ if the step has called set_epoch or load_state_dict.
+            if (position := self.positions.popleft()) == self.loader._get_position():
+                self.loader._set_position(*self.loader._get_next_position(*position), source=None)
+
+    def discard_batches(self) -> None:
+        self.positions.clear()
+        self.has_iterator_ended = False
+
+    def _get_fetch_position(self) -> tuple[int, int]:
+        return self.loader._get_next_position(*self.positions[-1]) if self.positions else self.loader._get_position()
 
 
-def _extend_limited_iterators(trainer: Any) -> None:
-    """Continue into a loader's next epoch if Lightning's epochs are shorter, as with limit_train_batches.
+class _TileLoaderCallback:
+    """Makes each training TileLoader continue after the last trained batch, also after a reload or a resume.
 
-    Lightning neither validates nor steps its schedulers after an epoch with fewer than num_training_batches.
-    """
-    combined = trainer.fit_loop._combined_loader
-    for index, loader in enumerate(combined.flattened):
-        if isinstance(loader, TileLoader) and not isinstance(iterator := combined._iterator.iterators[index], chain):
-            next_epoch = loader if trainer.num_training_batches < len(loader) else ()
-            combined._iterator.iterators[index] = chain(iterator, next_epoch)
-
-
-class _TileLoaderRestorer:
-    """Makes each TileLoader continue after its last trained batch, in a new epoch, after a reload and after a resume.
-
-    Lightning discards the batches that it has fetched but not trained. It also ignores the states in a checkpoint
-    between epochs and after estimated_stepping_batches.
+    Lightning adds it to each Trainer, through the entry points in pyproject.toml.
     """
 
     def __init__(self, package: str) -> None:
         self._package = package
-        # The loader states of a checkpoint, or of the loaders before a reload, until they are restored.
-        self._states: list[Any] = []
-        # The counters of the loaders and of Lightning when no loader was ahead of the training.
-        self._yield_counts: dict[TileLoader, int] = {}
-        self._epoch_count = self._step_count = self._fetch_count = 0
-        # A Tuner saves a checkpoint before the trainer has its loaders, trains without callbacks, and then loads it.
-        self._saved_yield_counts: dict[ref[TileLoader], int] | None = None
+        self._queues: dict[TileLoader, _FetchQueue] = {}
+        # The states from which the next loaders continue, while there are no queues.
+        self._states: list[dict[str, Any]] = []
+        # Until training starts, a checkpoint overrides the position that the user has given a loader.
+        self._is_resuming = False
+        self._is_in_step = False
+        self._takes_dataloader_iter = False
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _create_callback, (self._package,)
 
+    def create_iterator(self, trainer: Any, loader: TileLoader) -> Iterator[Any]:
+        self._attach_loaders(trainer)
+        return self._queues[loader].generate_batches(trainer)
+
     def setup(self, _trainer: Any, _module: Any, stage: str) -> None:
         if stage == "fit":
-            self._states, self._yield_counts, self._saved_yield_counts = [], {}, None
+            self._is_resuming = False
+            self._discard_batches()
+
+    def on_save_checkpoint(self, _trainer: Any, _module: Any, checkpoint: dict[str, Any]) -> None:
+        if states := self._get_states():
+            checkpoint[_CHECKPOINT_KEY] = states
 
     def on_load_checkpoint(self, trainer: Any, _module: Any, checkpoint: dict[str, Any]) -> None:
+        """Lightning itself restores no loader between epochs, or after estimated_stepping_batches."""
         if trainer.state.fn == "fit":
-            states = _get_loop_state(checkpoint).get("combined_loader", [])
-            self._states = states if _filter_states(states) else []
-            if self._saved_yield_counts is not None and not self._states:
-                for loader in self._list_loaders(trainer):
-                    loader._rewind_position(loader._yield_count - self._saved_yield_counts.get(ref(loader), 0))
-                    loader.sampler.set_epoch(checkpoint["epoch"])
-
-    def on_save_checkpoint(self, trainer: Any, _module: Any, checkpoint: dict[str, Any]) -> None:
-        loop_state = _get_loop_state(checkpoint)
-        states, unrestored_states = _filter_states(loop_state.get("combined_loader", [])), _filter_states(self._states)
-        if not states:
-            loaders = {key: key() for key in _started_loaders.keyrefs()}
-            self._saved_yield_counts = {key: value._yield_count for key, value in loaders.items() if value is not None}
-            if self._states:  # A resumed run has no loaders yet.
-                loop_state.setdefault("combined_loader", self._states)
-            return
-        for index, (loader, state) in enumerate(zip(self._list_loaders(trainer), states, strict=False)):
-            if loader not in self._yield_counts and index < len(unrestored_states):
-                state.update(unrestored_states[index])
-            else:
-                untrained_count = self._count_untrained_batches(trainer, loader)
-                state["epoch"], state["batch_index"] = loader._get_earlier_position(untrained_count)
+            self._queues, self._states = {}, _read_states(checkpoint)
+            self._is_resuming = bool(self._states) or checkpoint.get("global_step", 0) > 0
+            if self._states:
+                self._precede_other_callbacks(trainer)
 
     def on_train_start(self, trainer: Any, _module: Any) -> None:
-        self._rewind_loaders(trainer)
-        if self._states:
-            trainer.fit_loop.setup_data()  # A reload that is due would otherwise follow this hook.
-            self._rewind_loaders(trainer)
-            self._restore_states(trainer, is_resuming=True)
-            self._replace_prefetched_batches(trainer)
+        self._attach_loaders(trainer)
+        self._is_resuming = False
 
     def on_train_epoch_start(self, trainer: Any, _module: Any) -> None:
-        self._rewind_loaders(trainer)
-        self._restore_states(trainer)
-        for loader in self._yield_counts:  # The module's hook follows this one, and may read a sample.
-            loader._restart_yield_count = loader._yield_count
+        self._attach_loaders(trainer)
 
     def on_train_batch_start(self, trainer: Any, *_arguments: Any) -> None:
-        for loader in self._yield_counts:
-            loader._restart_yield_count = None
-        _extend_limited_iterators(trainer)
-        if self._yield_counts and _takes_dataloader_iter(trainer):
-            self._record_counters(trainer)
-        elif self._yield_counts:
-            self._exclude_other_iterators(trainer)
+        self._is_in_step, self._is_resuming = True, False
+        if not self._takes_dataloader_iter:
+            for queue in self._queues.values():
+                # Lightning fetches one batch ahead if the epoch has no length.
+                queue.check_next_batch(max_fetch_count=2 if trainer.num_training_batches == float("inf") else 1)
 
-    def on_train_epoch_end(self, trainer: Any, _module: Any) -> None:
-        self._rewind_loaders(trainer)
-        # A resumed run cannot tell a reloaded loader from a kept one, so both must continue from this position.
-        if trainer.reload_dataloaders_every_n_epochs:
-            self._states = [loader.state_dict() for loader in self._list_loaders(trainer)]
+    def on_train_batch_end(self, *_arguments: Any) -> None:
+        self._is_in_step = False
+        for queue in self._queues.values():
+            queue.commit_batches(len(queue.positions) if self._takes_dataloader_iter else 1)
 
-    def on_exception(self, trainer: Any, *_arguments: Any) -> None:
-        if self._yield_counts and trainer.fit_loop._data_fetcher is not None:
-            self._rewind_loaders(trainer)
+    def on_train_epoch_end(self, *_arguments: Any) -> None:
+        if self._is_in_step:  # on_train_batch_start has returned -1, or dataloader_iter has ended.
+            self.on_train_batch_end()
+        self._discard_batches()
 
-    def _count_untrained_batches(self, trainer: Any, loader: TileLoader) -> int:
-        """Count a prefetched batch, those of an unfinished step, and one that the end of another loader discarded."""
-        loop = trainer.fit_loop
-        if loop._data_fetcher is None or len(loader) == 0:
-            return 0
-        if loader not in self._yield_counts:
-            return min(len(_get_prefetched_batches(trainer)), loader._yield_count)
-        yield_count = loader._yield_count - self._yield_counts[loader]
-        step_count: int = loop.epoch_loop.batch_progress.total.processed - self._step_count
-        if _takes_dataloader_iter(trainer):
-            # Its StopIteration ends the epoch within a step, which Lightning neither counts nor repeats.
-            has_step_ended = step_count > 0 or loop.epoch_progress.total.processed > self._epoch_count
-            fetch_count: int = max(loop._data_fetcher.fetched - self._fetch_count, 0)
-            return max(yield_count - fetch_count, 0) if has_step_ended else yield_count
-        # In the mode max_size, a loader that has ended takes no part in later steps.
-        return max(yield_count - step_count, 0)
+    def _discard_batches(self) -> None:
+        self._is_in_step = False
+        for queue in self._queues.values():
+            queue.discard_batches()
 
-    def _exclude_other_iterators(self, trainer: Any) -> None:
-        """At the start of a step, Lightning has fetched only its batch and the prefetch. A hook took any other yields.
+    def _get_states(self) -> list[dict[str, Any]]:
+        return [loader.state_dict() for loader in self._queues] or self._states
 
-        Those precede the step's batch, so a rewind that counted them would repeat trained batches.
-        """
-        fetcher = trainer.fit_loop._data_fetcher
-        step_count = trainer.fit_loop.epoch_loop.batch_progress.total.processed - self._step_count
-        max_fetch_count = step_count + 1 + (fetcher.prefetch_batches if fetcher.length is None else 0)
-        for loader, yield_count in self._yield_counts.items():
-            self._yield_counts[loader] = max(yield_count, loader._yield_count - max_fetch_count)
+    def _precede_other_callbacks(self, trainer: Any) -> None:
+        """Their hooks may save a checkpoint or call set_epoch, so the position must be current by then."""
+        trainer.callbacks = [self, *(callback for callback in trainer.callbacks if callback is not self)]
 
-    def _rewind_loaders(self, trainer: Any) -> None:
-        for loader in self._list_loaders(trainer):
-            loader._rewind_position(self._count_untrained_batches(trainer, loader))
-            loader._restart_yield_count = None
-        self._record_counters(trainer)
+    def _attach_loaders(self, trainer: Any) -> None:
+        """Give each new training loader the position of the loader that it replaces."""
+        loaders = list(dict.fromkeys(_list_tile_loaders(self._package, trainer.train_dataloader)))
+        if loaders:
+            self._precede_other_callbacks(trainer)
+            self._check_training_step(trainer)
+        states = self._get_states()
+        for index, loader in enumerate(loaders):
+            if loader not in self._queues and (states or self._is_resuming):
+                self._restore_state(loader, states[index] if len(states) == len(loaders) else None)
+            _check_position_source(loader)
+        for loader in [*self._queues, *loaders]:
+            loader._position_source = None
+        self._states = states
+        self._queues = {loader: self._queues.get(loader) or _FetchQueue(loader) for loader in loaders}
 
-    def _record_counters(self, trainer: Any) -> None:
-        self._yield_counts = {loader: loader._yield_count for loader in self._list_loaders(trainer)}
-        if self._yield_counts:
-            self._epoch_count = trainer.fit_loop.epoch_progress.total.processed
-            self._step_count = trainer.fit_loop.epoch_loop.batch_progress.total.processed
-            self._fetch_count = trainer.fit_loop._data_fetcher.fetched
+    def _check_training_step(self, trainer: Any) -> None:
+        parameters = inspect.signature(trainer.lightning_module.training_step).parameters
+        self._takes_dataloader_iter = "dataloader_iter" in parameters
+        if self._takes_dataloader_iter and len(_list_loaders(self._package, trainer.train_dataloader)) > 1:
+            raise RuntimeError(
+                "training_step takes dataloader_iter, which discards a batch of the TileLoader if another loader ends; "
+                "take a batch instead, or make the TileLoader the only training loader"
+            )
 
-    def _replace_prefetched_batches(self, trainer: Any) -> None:
-        """A resumed run keeps the iterators that it started before the restore. Those of other loaders must stay."""
-        batches, combined = _get_prefetched_batches(trainer), trainer.fit_loop._combined_loader
-        if not batches:
+    def _restore_state(self, loader: TileLoader, state: dict[str, Any] | None) -> None:
+        has_position = loader._position_source is not None
+        if has_position and not self._is_resuming:
             return
-        ((batch, *indexes),), iterators = batches, combined._iterator.iterators
-        parts = combined._spec.flatten_up_to(batch)
-        for index, loader in enumerate(combined.flattened):
-            if isinstance(loader, TileLoader):
-                loader.sampler.set_epoch(trainer.fit_loop.epoch_progress.current.processed)
-                iterators[index] = iter(loader)
-                parts[index] = next(iterators[index], None)
-        batches[0] = (combined._spec.unflatten(parts), *indexes)
-
-    def _list_loaders(self, trainer: Any) -> list[TileLoader]:
-        combined = import_module(f"{self._package}.utilities").CombinedLoader(trainer.train_dataloader)
-        return [loader for loader in combined.flattened if isinstance(loader, TileLoader)]
-
-    def _restore_states(self, trainer: Any, is_resuming: bool = False) -> None:
-        states, self._states = _filter_states(self._states), []
-        if not states:
-            return
-        is_reloading = trainer.reload_dataloaders_every_n_epochs > 0
-        for loader, state in zip(self._list_loaders(trainer), states, strict=False):
-            # Before a resume, Lightning may have prefetched from one loader several times.
-            has_position = loader._explicit_position is not None if is_resuming else loader._has_position
-            if is_reloading and has_position:
-                continue
-            try:
-                loader.load_state_dict(state)
-            except ValueError as error:
-                # A reloaded loader may have other parameters, and then starts at the trainer's epoch.
-                if not is_reloading and not loader._has_position:
-                    raise ValueError(f"{error}; to start another epoch, call the loader's set_epoch first") from None
+        try:
+            if state is None:
+                raise ValueError("the checkpoint or the previous epoch has another number of TileLoaders")
+            loader.load_state_dict(state)
+        except ValueError as error:
+            if not has_position:
+                raise ValueError(f"{error}; to start another epoch, call the loader's set_epoch first") from None
 
 
-def _create_callback(package: str) -> Any:
-    """Lightning is distributed under two package names, each with its own Callback class."""
-    lightning = import_module(package)
-    if lightning.__version__.startswith("1."):
-        return []  # Its checkpoints have no loader states, and it lacks utilities.CombinedLoader.
-    return type("TileLoaderRestorer", (_TileLoaderRestorer, lightning.Callback), {})(package)
+def _create_callback(package: str) -> _TileLoaderCallback:
+    bases = _TileLoaderCallback, import_module(package).Callback
+    callback: _TileLoaderCallback = type("TileLoaderCallback", bases, {})(package)
+    return callback
 
 
-create_lightning_callback = partial(_create_callback, "lightning.pytorch")
-create_pytorch_lightning_callback = partial(_create_callback, "pytorch_lightning")
+def _create_callbacks(package: str) -> list[_TileLoaderCallback]:
+    """With an unsupported version, only a Trainer that reads from a TileLoader raises."""
+    return [_create_callback(package)] if is_version_supported(package) else []
+
+
+create_lightning_callback = partial(_create_callbacks, "lightning.pytorch")
+create_pytorch_lightning_callback = partial(_create_callbacks, "pytorch_lightning")

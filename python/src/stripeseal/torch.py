@@ -4,21 +4,22 @@ import copy
 import os
 from collections.abc import Callable, Iterator, Mapping
 from contextvars import ContextVar
-from itertools import chain, islice, repeat
-from typing import Any, Self
-from weakref import WeakKeyDictionary
+from itertools import chain, islice
+from typing import Any, Literal, Self
 
 import numpy as np
 import torch
 import torch.distributed
-from torch.utils.data import DataLoader, IterableDataset, Sampler, get_worker_info
+from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 
 from stripeseal._archive import Tile
 from stripeseal._client import Client
 from stripeseal._concurrency import map_ordered
 from stripeseal._epoch import Block, RankSlice, plan_blocks, plan_rank, plan_worker
 from stripeseal._index import StorageIndex
+from stripeseal._lightning_caller import find_lightning_caller
 from stripeseal._position import Position
+from stripeseal._versions import check_version
 
 __all__ = ["ShuffledTiles", "TileLoader"]
 
@@ -30,10 +31,10 @@ _notified_dataset: ContextVar[object] = ContextVar("notified_dataset", default=N
 
 # The attribute in which Lightning records the assignments that it replays on a reconstructed loader.
 _ASSIGNMENTS_ATTRIBUTE = "__pl_attrs_record"
-_POSITION_ATTRIBUTES = "epoch", "batch_index", "_explicit_position", "_yield_count", "_restart_yield_count"
+_POSITION_ATTRIBUTES = "epoch", "batch_index"
 
-# The loaders that have started an iteration. Unlike iterating over a WeakSet, keyrefs is safe during an insertion.
-_started_loaders: "WeakKeyDictionary[TileLoader, None]" = WeakKeyDictionary()
+# What last moved a TileLoader, unless a Lightning Trainer did: set_epoch or load_state_dict, or a yielded batch.
+_PositionSource = Literal["explicit", "iteration"] | None
 
 
 def _has_process_group() -> bool:
@@ -87,6 +88,7 @@ class ShuffledTiles(IterableDataset[Any]):
             rank: The default is that of the process group at the time of use, or else the variable RANK, or else 0.
             world_size: Must be given together with `rank`.
         """
+        check_version("torch")
         if (rank is None) != (world_size is None):
             raise ValueError("pass both rank and world_size, or neither")
         if batch_size < 1 or buffer_size < 1 or not 0 <= seed < 1 << 32:
@@ -189,23 +191,10 @@ def _keep_batch(batch: Any) -> Any:
     return batch
 
 
-class _EpochSampler(Sampler[None]):
-    """The endless sampler of an IterableDataset. After a checkpoint between epochs, Lightning calls only set_epoch."""
-
-    epoch = 0
-
-    def __iter__(self) -> Iterator[None]:
-        return repeat(None)
-
-    def set_epoch(self, epoch: int) -> None:
-        self.epoch = epoch
-
-
 class TileLoader(DataLoader[Any]):
     """A DataLoader that counts its batches. Each iteration continues the current epoch, or starts the next."""
 
     dataset: ShuffledTiles
-    sampler: _EpochSampler
 
     def __init__(self, dataset: ShuffledTiles, **options: Any) -> None:
         """Take the options of DataLoader, other than batch_size, collate_fn and in_order."""
@@ -217,42 +206,27 @@ class TileLoader(DataLoader[Any]):
         self.epoch = 0
         self.batch_index = 0
         self._position = Position()
-        # The epoch and the batch index that set_epoch or load_state_dict was given last.
-        self._explicit_position: tuple[int, int] | None = None
-        self._yield_count = 0
-        # If set, a new iteration first rewinds to this yield count. An iteration that reaches its end clears it.
-        self._restart_yield_count: int | None = None
-        vars(self)["sampler"] = _EpochSampler()  # DataLoader rejects a sampler for an IterableDataset.
+        self._position_source: _PositionSource = None
+        self._iterator_count = 0
+        self._batch_count = 0  # len(dataset) at the start of the last iteration. That call plans a whole epoch.
 
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
-        if self._restart_yield_count is not None:
-            self._rewind_position(max(self._yield_count - self._restart_yield_count, 0))
-        _started_loaders[self] = None
-        # A trainer's later epochs need not be this loader's, because it may end them early.
-        if not self._has_position and self.epoch == 0 and self.sampler.epoch > 0:
-            self.set_epoch(self.sampler.epoch)
-        epoch, start_index, batch_count = self.epoch, self.batch_index, len(self.dataset)
-        yield_count = self._yield_count  # Like the position, it replaces what an interleaved iterator has set.
-        for batch_index, batch in enumerate(self._start_iterator(), start_index + 1):
-            # A caller that takes exactly len(self) batches never resumes the generator after the last one.
-            self._move_to_batch(epoch, batch_index, batch_count)
-            self._yield_count = yield_count = yield_count + 1
-            yield batch
-            if self._yield_count < yield_count:  # The caller has kept the batch after _rewind_position.
-                self._move_to_batch(epoch, batch_index, batch_count)
-                self._yield_count = yield_count
-        self._restart_yield_count = None
-        if start_index == batch_count:
-            self.set_epoch(epoch + 1)
+        if caller := find_lightning_caller():
+            from stripeseal._lightning import create_iterator  # That module imports this one.
+
+            yield from create_iterator(self, caller)
+        else:
+            yield from self._consume_batches()
 
     def set_epoch(self, epoch: int) -> None:
         """Go to the start of `epoch`, unless it is the current one."""
-        self._explicit_position = epoch, 0
-        if epoch != self.epoch:
-            self.epoch, self.batch_index = epoch, 0
+        self._set_position(epoch, self.batch_index if epoch == self.epoch else 0, source="explicit")
 
     def state_dict(self) -> dict[str, Any]:
-        """Return the position after the last yielded batch, as JSON values. Ranks in step have equal states."""
+        """Return the position after the last yielded batch, or with Lightning the last trained one, as JSON values.
+
+        Ranks in step have equal states.
+        """
         return {**self._get_order_parameters(), "epoch": self.epoch, "batch_index": self.batch_index}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
@@ -262,38 +236,51 @@ class TileLoader(DataLoader[Any]):
                 raise ValueError(
                     f"the state was saved within an epoch with {name}={state[name]}, but it is now {value}"
                 )
-        self._explicit_position = state["epoch"], state["batch_index"]
-        self._move_to_batch(state["epoch"], state["batch_index"], len(self.dataset))
+        epoch, batch_index = state["epoch"], state["batch_index"]
+        if 0 < batch_index == len(self.dataset):
+            epoch, batch_index = epoch + 1, 0
+        self._set_position(epoch, batch_index, source="explicit")
 
-    @property
-    def _has_position(self) -> bool:
-        return self._explicit_position is not None or self._yield_count > 0
+    def _get_position(self) -> tuple[int, int]:
+        return self.epoch, self.batch_index
 
-    def _get_earlier_position(self, batch_count: int) -> tuple[int, int]:
-        """Return the epoch and the batch index before the last `batch_count` yields, but none before an explicit one."""
-        current = self.epoch, self.batch_index
-        if batch_count == 0:
-            return current
-        earlier = divmod(self.epoch * len(self.dataset) + self.batch_index - batch_count, len(self.dataset))
-        return max(earlier, min(self._explicit_position or (0, 0), current))
+    def _set_position(self, epoch: int, batch_index: int, *, source: _PositionSource) -> None:
+        self.epoch, self.batch_index, self._position_source = epoch, batch_index, source
 
-    def _rewind_position(self, batch_count: int) -> None:
-        """Start the next iteration with the last `batch_count` yielded batches, unless the current one continues."""
-        self.epoch, self.batch_index = self._get_earlier_position(batch_count)
-        self._yield_count -= batch_count
+    def _get_next_position(self, epoch: int, batch_index: int) -> tuple[int, int]:
+        return (epoch + 1, 0) if batch_index + 1 == self._batch_count else (epoch, batch_index + 1)
 
-    def _move_to_batch(self, epoch: int, batch_index: int, batch_count: int) -> None:
-        self.epoch, self.batch_index = (epoch + 1, 0) if 0 < batch_index == batch_count else (epoch, batch_index)
+    def _consume_batches(self) -> Iterator[Any]:
+        """Yield the rest of the current epoch, and move the position past each batch."""
+        position = self._get_position()
+        for batch in self._read_batches(*position):
+            # A caller that takes exactly len(self) batches never resumes the generator after the last one.
+            position = self._get_next_position(*position)
+            self._set_position(*position, source="iteration")
+            yield batch
 
-    def _start_iterator(self) -> Iterator[Any]:
-        """Iterate over a shallow copy with this loader's position, which other loaders of the dataset cannot change."""
+    def _read_batches(self, epoch: int, batch_index: int) -> Iterator[Any]:
+        """Yield the batches of `epoch` from `batch_index`, without moving the position."""
+        while True:
+            self._iterator_count = iterator_count = self._iterator_count + 1
+            for batch in self._start_iterator(epoch, batch_index):
+                yield batch
+                batch_index += 1
+                if self.persistent_workers and self._iterator_count != iterator_count:
+                    break  # Another iteration has reset the workers.
+            else:
+                return
+
+    def _start_iterator(self, epoch: int, batch_index: int) -> Iterator[Any]:
+        """Iterate over a shallow copy with its own position, which other loaders of the dataset cannot change."""
         dataset = self.dataset
         token = _notified_dataset.set(dataset)
         try:
-            dataset.set_epoch(self.epoch, self.batch_index)  # A subclass may record the epoch for its bound methods.
+            dataset.set_epoch(epoch, batch_index)  # A subclass may record the epoch for its bound methods.
         finally:
             _notified_dataset.reset(token)
-        self._position.set_value(self.epoch, self.batch_index)
+        self._batch_count = len(dataset)
+        self._position.set_value(epoch, batch_index)
         duplicate = copy.copy(dataset)
         duplicate._position = self._position
         # DataLoader.__setattr__ rejects an assignment to dataset.
