@@ -25,6 +25,7 @@ from zarr.core.sync import sync
 from stripeseal._cancellation import Cancellation, cancel_on_exit
 from stripeseal._dask_task import watch_dask_task
 from stripeseal._errors import CancelledWriteError
+from stripeseal._versions import check_version
 
 _call_cancellation: ContextVar[Cancellation] = ContextVar("call_cancellation")
 
@@ -32,6 +33,9 @@ _call_cancellation: ContextVar[Cancellation] = ContextVar("call_cancellation")
 @contextmanager
 def cancel_with_call() -> Iterator[Cancellation]:
     """Yield the Cancellation of one write. It is cancelled on exit, or when an enclosing Zarr call raises."""
+    # This module imports dask itself, so only these modules show that the program uses it.
+    for module_name in sys.modules.keys() & {"dask.array", "distributed"}:
+        check_version(module_name.partition(".")[0])
     with cancel_on_exit() as cancellation, cancellation.watch_parent(_call_cancellation.get(None)):
         if cancellation.is_cancelled:
             raise CancelledWriteError
@@ -40,6 +44,7 @@ def cancel_with_call() -> Iterator[Cancellation]:
 
 def wrap_entry_points() -> None:
     """Wrap `sync`, which runs every synchronous call, and the functions of the asynchronous API."""
+    check_version("zarr")
     for owner in (AsyncArray, AsyncGroup):
         for name, method in _list_async_functions(owner).items():
             setattr(owner, name, _wrap_function(method))
