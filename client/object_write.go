@@ -61,6 +61,9 @@ func (o *Object) finish(size int, digest [md5.Size]byte) (Attributes, error) {
 // PutObject stores up to MaxObjectSize bytes, whole or not at all, with at most UploadMemory of them
 // in memory. What fits a tile becomes one.
 func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (Info, error) {
+	if ticket := router.GetWriteOptions(ctx).Ticket; ticket != nil && ticket.IsResolving {
+		return c.resolveObject(ctx, bucket, source)
+	}
 	content := &pieceReader{source: source.Content, pieceSize: c.getPieceSize()}
 	first, err := content.readBatch(nil, c.GetMaxTileSize()+1)
 	if err != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/md5"
+	"io"
 	"slices"
 
 	"stripeseal/internal/base/tile"
@@ -45,6 +46,15 @@ func (c *Client) PreparePuts(ctx context.Context, bucket string, keys []string) 
 		}
 	}
 	c.PutBatch(detachContext(ctx), bucket, failing) // The write reports any error.
+}
+
+// resolveObject returns the result of an earlier PutObject with the ticket of ctx. The request ID does not depend on
+// the content, so it stores no piece, which a full cluster would refuse.
+func (c *Client) resolveObject(ctx context.Context, bucket string, source Object) (Info, error) {
+	if _, err := io.Copy(io.Discard, source.Content); err != nil {
+		return Info{}, err
+	}
+	return c.Put(ctx, bucket, Tile{Key: source.Key})
 }
 
 // regroupByTicket undoes the splits since the ticket of ctx, so that every copy of a request has the same writes.

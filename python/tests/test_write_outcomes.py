@@ -46,16 +46,13 @@ def gather_calls(calls: list[Any]) -> list[Any]:
     return asyncio.run(wait_for_results())
 
 
-@pytest.mark.parametrize("has_tickets", [True, False])
 @pytest.mark.parametrize("name", WRITES)
-def test_lost_response_does_not_repeat_write(plain_cluster: Cluster, name: str, has_tickets: bool) -> None:
+def test_lost_response_does_not_repeat_write(plain_cluster: Cluster, name: str) -> None:
     direct = plain_cluster.create_bucket()
     direct.put("tile", b"initial")
     applied = threading.Event()
 
     def respond(exchange: Exchange) -> bytes:
-        if "issue-ticket" in exchange.target and not has_tickets:
-            return encode_error(501, "NotImplemented")
         response = exchange.forward_request(direct.endpoints[applied.is_set()])
         if not exchange.is_write or applied.is_set() or b"<Error>" in response:
             return response
@@ -64,13 +61,20 @@ def test_lost_response_does_not_repeat_write(plain_cluster: Cluster, name: str, 
         return b""
 
     with run_proxy(respond) as endpoint:
-        client = plain_cluster.connect(direct.bucket, endpoints=endpoint)
-        if has_tickets:
-            WRITES[name](client)
-        else:
-            with pytest.raises(UnknownOutcomeError):
-                WRITES[name](client)
+        WRITES[name](plain_cluster.connect(direct.bucket, endpoints=endpoint))
     assert direct.get("tile") == b"later"
+
+
+def test_gateway_without_tickets_gets_no_write(plain_cluster: Cluster) -> None:
+    exchanges: list[Exchange] = []
+
+    def respond(exchange: Exchange) -> bytes:
+        exchanges.append(exchange)
+        return encode_error(501, "NotImplemented")
+
+    with run_proxy(respond) as endpoint, pytest.raises(RequestError, match=r"upgrade the gateway .* to version 2\.1"):
+        plain_cluster.connect("bucket", endpoints=endpoint).put("tile", b"1")
+    assert [each.is_write for each in exchanges] == [False]
 
 
 @pytest.mark.parametrize("name", WRITES)

@@ -2,8 +2,8 @@
 
 import secrets
 
-from stripeseal._errors import RefusedError, RequestError, RetryableError, UnavailableError, UnknownOutcomeError
-from stripeseal._ticket import build_ticket_request, fetch_ticket, is_unsupported
+from stripeseal._errors import RefusedError, RetryableError, UnavailableError, UnknownOutcomeError
+from stripeseal._ticket import build_ticket_request, fetch_ticket
 from stripeseal._transport import Request, Retries, Transport
 
 
@@ -22,20 +22,11 @@ def create_bucket(transport: Transport, bucket: str) -> None:
                 raise UnknownOutcomeError(f"bucket {bucket!r} is not found after a creation that may have been applied")
             ticket = fetch_ticket(transport, endpoint, ticket_request)
             is_sent = True
-            _send_creation(transport, endpoint, bucket, ticket)
+            creation = Request("PUT", f"/{bucket}", {"strict-ticket": ticket}, accepted_statuses=[409])
+            transport.send_attempt(endpoint, creation, lambda _: None)
             return
         except RetryableError as error:
             may_be_applied |= is_sent and not isinstance(error, RefusedError)
             if not retries.wait_after_failure():
                 error_type = UnknownOutcomeError if may_be_applied else UnavailableError
                 raise error_type(retries.describe_timeout(error)) from error
-
-
-def _send_creation(transport: Transport, endpoint: str, bucket: str, ticket: str | None) -> None:
-    creation = Request("PUT", f"/{bucket}", {"strict-ticket": ticket} if ticket else {}, accepted_statuses=[409])
-    try:
-        transport.send_attempt(endpoint, creation, lambda _: None)
-    except RequestError as error:
-        if is_unsupported(error):
-            raise RefusedError(error) from error
-        raise

@@ -18,16 +18,22 @@ def build_ticket_request(bucket: str, call_id: str, keys: Sequence[str], is_larg
 
 def fetch_ticket(
     transport: Transport, endpoint: str, request: Request, cancellations: Collection[Cancellation] = ()
-) -> str | None:
-    """Return None if the gateway's release has no tickets. Raise RequestError if the keys are in too many shards."""
+) -> str:
+    """Raise RequestError if the keys are in too many shards, or if the gateway has no tickets."""
     try:
         return transport.send_attempt(endpoint, request, parse_xml, cancellations).findtext("Ticket") or _EMPTY_TICKET
     except RequestError as error:
         if str(error).startswith("400 EntityTooLarge:"):
             raise
-        return None if str(error).startswith("501 ") else _EMPTY_TICKET
+        if str(error).startswith("501 "):
+            raise RequestError(f"{error}; upgrade the gateway {endpoint} to version 2.1 or later") from error
+        return _EMPTY_TICKET
 
 
-def is_unsupported(error: RequestError) -> bool:
-    """Report whether a ticket has reached a gateway of an earlier release."""
-    return str(error).startswith("501 ") and '-ticket"' in str(error)
+def fence_prefix(transport: Transport, bucket: str, prefix: str) -> bool:
+    """Stop the puts under `prefix` that have an earlier ticket. A late or repeated request changes no tile.
+
+    Return False if the cluster is below feature level 3.
+    """
+    request = Request("POST", f"/{bucket}", {"fence-prefix": prefix}, accepted_statuses=[501])
+    return transport.send_request(request, lambda response: response.status != 501)

@@ -19,7 +19,7 @@ from stripeseal._errors import (
     UnavailableError,
     UnknownOutcomeError,
 )
-from stripeseal._ticket import build_ticket_request, fetch_ticket, is_unsupported
+from stripeseal._ticket import build_ticket_request, fetch_ticket
 from stripeseal._transport import Request, Retries, Transport
 
 _PARTIAL_ARCHIVE_PATTERN = re.compile(r"\([1-9]\d* tiles of the archive were stored\)$")
@@ -134,18 +134,22 @@ class _WriteCall:
                 renewal_count += 1
             elif not self._retries.wait_after_failure():
                 errors |= _fail_all(unsent, errors[refused[0].key])
-                failed_keys = self._resolve_refusals({each.key for each in pending})
-                pending = [each for each in pending if each.key in failed_keys]
+                applied_keys, unresolved_keys = self._resolve_refusals({each.key for each in pending})
+                self._unanswered_keys |= unresolved_keys
+                pending = [each for each in pending if each.key not in applied_keys]
                 return failures | {each.key: self._convert_refusal(each.key, errors[each.key]) for each in pending}
             elif is_outdated:
                 # A shard orders the writers of a contended key only if that is their request's only key.
                 max_key_count = max(len(refused) // 4, 1)
 
-    def _resolve_refusals(self, keys: set[str]) -> set[str]:
-        """Return `keys` without those that an earlier copy of a refused request has changed.
+    def _resolve_refusals(self, keys: set[str]) -> tuple[set[str], set[str]]:
+        """Return the `keys` that an earlier copy of a refused request has changed, and those that it may have.
 
         An outage that precedes the call gives outdated tickets, which change nothing and need no resolution.
         """
+        applied_keys: set[str] = set()
+        stopped_keys: set[str] = set()
+        unresolved_keys: set[str] = set()
         for (ticket, *_), mutations in self._refused_requests.items():
             awaited = [each for each in mutations if each.key in keys and self._open_tickets.get(each.key) == ticket]
             if all(each.key in self._unanswered_keys for each in awaited):
@@ -155,11 +159,15 @@ class _WriteCall:
                 answers = self._send_resolution(self._retries.choose_endpoint(), request, ticket, mutations, awaited)
             except (RequestError, RetryableError) as error:
                 answers = _fail_all(mutations, error)
-            keys = keys - {each.key for each in awaited if each.key not in answers}
-            self._unanswered_keys.update(
-                each.key for each in awaited if each.key in answers and not _is_not_applied(answers[each.key])
-            )
-        return keys
+            for key in (each.key for each in awaited):
+                if key not in answers:
+                    applied_keys.add(key)
+                else:
+                    (stopped_keys if _is_not_applied(answers[key]) else unresolved_keys).add(key)
+            keys = keys - applied_keys
+        for key in stopped_keys - unresolved_keys:
+            del self._open_tickets[key]
+        return applied_keys, unresolved_keys
 
     def _convert_refusal(self, key: str, error: StripesealError) -> StripesealError:
         error_type = UnknownOutcomeError if key in self._unanswered_keys else UnavailableError
@@ -179,32 +187,32 @@ class _WriteCall:
             return _fail_all(mutations, RefusedError(error))
         except RequestError as error:
             return self._send_halves(mutations) if len(mutations) > 1 else _fail_all(mutations, error)
-        query = {"strict-ticket": ticket} if ticket else {}
         try:
-            errors = self._send_request(endpoint, request, query, mutations, mutations)
+            errors = self._send_request(endpoint, request, {"strict-ticket": ticket}, mutations, mutations)
         except RetryableError as error:
             errors = _fail_all(mutations, error)
         except RequestError as error:
             if _PARTIAL_ARCHIVE_PATTERN.search(str(error)):
                 errors = _fail_all(mutations, RetryableError(error))
-            elif ticket and is_unsupported(error):
-                errors = _fail_all(mutations, RefusedError(error))
-            elif ticket and _is_failed_condition(error):
+            elif _is_failed_condition(error):
                 return self._verify_failed_condition(endpoint, request, ticket, mutations, error)
             elif self._isolate_rejections and len(mutations) > 1:
                 return self._send_halves(mutations)
             else:
                 return _fail_all(mutations, error)
         self._unanswered_keys.update(key for key, error in errors.items() if _is_ambiguous(error))
-        if ticket:
-            for key, failure in errors.items():
-                if isinstance(failure, RefusedError) and not _is_outdated(failure):
-                    self._open_tickets[key] = ticket
-                else:
-                    self._open_tickets.pop(key, None)
-            if any(_may_hide_earlier_copy(failure) for failure in errors.values()):
-                self._refused_requests[(ticket, *keys)] = mutations
-            self._resolve_outcomes(request, ticket, mutations, errors)
+        for key, failure in errors.items():
+            if isinstance(failure, RefusedError) and not _is_outdated(failure):
+                self._open_tickets[key] = ticket
+            else:
+                self._open_tickets.pop(key, None)
+        if any(_may_hide_earlier_copy(failure) for failure in errors.values()):
+            self._refused_requests[(ticket, *keys)] = mutations
+        self._resolve_outcomes(request, ticket, mutations, errors)
+        # A cluster stays full for longer than its leaders remember a ticket, so this cannot wait for the last attempt.
+        if full_keys := {key for key, failure in errors.items() if _is_full(failure)}:
+            applied_keys, _ = self._resolve_refusals(full_keys)
+            errors = {key: failure for key, failure in errors.items() if key not in applied_keys}
         return {
             key: UnknownOutcomeError(f"the write may have been applied: {error}") if _is_ambiguous(error) else error
             for key, error in errors.items()
@@ -224,8 +232,7 @@ class _WriteCall:
             except (RequestError, RetryableError) as error:
                 if _is_not_applied(error) or _is_failed_condition(error):
                     return _fail_all(mutations, failure)
-                is_final = isinstance(error, RequestError) and not is_unsupported(error)
-                if is_final or not self._retries.wait_after_failure():
+                if isinstance(error, RequestError) or not self._retries.wait_after_failure():
                     message = f"the write may have been applied before {failure}; its resolution failed: {error}"
                     return _fail_all(mutations, UnknownOutcomeError(message))
             endpoint = self._retries.choose_endpoint()
@@ -244,8 +251,6 @@ class _WriteCall:
             except RetryableError:
                 continue
             except RequestError as error:
-                if is_unsupported(error):
-                    continue
                 answers = _fail_all(mutations, error)
             for key in (each.key for each in unknown):
                 if key not in answers:
@@ -301,8 +306,11 @@ def _is_outdated(error: StripesealError) -> bool:
 
 
 def _may_hide_earlier_copy(error: StripesealError) -> bool:
-    is_response = isinstance(error, RefusedError) and str(error)[:3].isdigit() and not str(error).startswith("501 ")
-    return is_response and not _is_outdated(error) and "cluster is full" not in str(error)
+    return isinstance(error, RefusedError) and str(error)[:3].isdigit() and not _is_outdated(error)
+
+
+def _is_full(error: StripesealError) -> bool:
+    return _may_hide_earlier_copy(error) and "cluster is full" in str(error)
 
 
 def _is_failed_condition(error: StripesealError) -> bool:
