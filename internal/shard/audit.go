@@ -125,6 +125,10 @@ func (s *Service) recordRequest(sender caller, request any, response codec.Encod
 		if isDenied {
 			addPrefix(audit.ActionDelete, request.Bucket, request.Prefix)
 		}
+	case *protocol.FencePrefixRequest:
+		if isDenied {
+			addPrefix(audit.ActionDelete, request.Bucket, request.Prefix)
+		}
 	case *protocol.PurgeRequest:
 		if request.IsWholeName {
 			detail = `{"is_whole_name":true}`

@@ -60,6 +60,7 @@ func (s *Service) addHandlers() {
 	handle(s, rpc.MethodScanCatalog, getLeader, (*leader).scanCatalog)
 	handle(s, rpc.MethodDeletePrefix, getWriter, (*tileWriter).deletePrefix)
 	handle(s, rpc.MethodDeleteLocalities, getWriter, (*tileWriter).deleteLocalities)
+	handle(s, rpc.MethodFencePrefix, getWriter, (*tileWriter).fencePrefix)
 	handle(s, rpc.MethodFenceBucket, getWriter, (*tileWriter).fenceBucket)
 	handle(s, rpc.MethodFenceLegalHolds, getWriter, (*tileWriter).fenceLegalHolds)
 	handle(s, rpc.MethodPurge, getLeader, (*leader).purge)

@@ -2,7 +2,8 @@
 
 import asyncio
 import threading
-from contextlib import nullcontext, suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from unittest import mock
 from urllib.parse import parse_qsl
@@ -12,7 +13,7 @@ from conftest import Cluster, run_cluster
 from proxy import Exchange, encode_response, run_proxy
 from zarr.core.buffer.cpu import Buffer
 
-from stripeseal import RequestError, StripesealError, UnknownOutcomeError
+from stripeseal import Client, RequestError, StripesealError, UnknownOutcomeError
 from stripeseal._ticket import fetch_ticket
 from stripeseal._transport import Request
 from stripeseal.zarr import StripesealStore
@@ -185,16 +186,23 @@ def test_lost_upload_of_large_members_is_sent_again(tmp_path: Path) -> None:
         assert {tile.key: tile.data for tile in direct.scan("")} == tiles
 
 
-@pytest.mark.parametrize(
-    ("is_cancelled", "is_other_process"),
-    [
-        (False, False),
-        (True, False),
-        pytest.param(True, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")),
-    ],
-)
+@contextmanager
+def run_gateway(client: Client, has_fence: bool) -> Iterator[str]:
+    """Without `has_fence`, the gateway answers as one of version 2.1 does."""
+
+    def respond(exchange: Exchange) -> bytes:
+        is_unsupported = "fence-prefix" in exchange.target and not has_fence
+        return encode_response(501, b"") if is_unsupported else exchange.forward_request(client.endpoints[0])
+
+    with run_proxy(respond) as endpoint:
+        yield endpoint
+
+
+@pytest.mark.parametrize(("key", "size"), [("a/c/0", 1), ("a/c/0", 5 << 20), ("a/new/c/0", 1)])
+@pytest.mark.parametrize("is_other_process", [False, True])
+@pytest.mark.parametrize("is_cancelled", [False, True])
 def test_held_set_does_not_outlive_delete_dir(
-    plain_cluster: Cluster, is_cancelled: bool, is_other_process: bool
+    plain_cluster: Cluster, is_cancelled: bool, is_other_process: bool, key: str, size: int
 ) -> None:
     direct = plain_cluster.create_bucket()
     direct.put("a/c/other", b"1")
@@ -209,20 +217,53 @@ def test_held_set_does_not_outlive_delete_dir(
         return exchange.caller.recv(1) if is_cancelled else b""
 
     async def fail_set_and_delete(store: StripesealStore) -> None:
-        task = asyncio.create_task(store.set("a/c/0", Buffer.from_bytes(b"1")))
+        task = asyncio.create_task(store.set(key, Buffer.from_bytes(bytes(size))))
         await asyncio.to_thread(held.wait, 60)
         if is_cancelled:
             task.cancel()
         with pytest.raises(asyncio.CancelledError if is_cancelled else UnknownOutcomeError):
             await task
-        with mock.patch("stripeseal.zarr._unsettled_sets", {}) if is_other_process else nullcontext():
-            await StripesealStore(direct).delete_dir("a")
+        with (
+            mock.patch("stripeseal.zarr._unsettled_sets", {}) if is_other_process else nullcontext(),
+            run_gateway(direct, has_fence=is_other_process) as endpoint,
+        ):
+            await StripesealStore(plain_cluster.connect(direct.bucket, endpoints=endpoint)).delete_dir("a")
 
     with run_proxy(respond) as endpoint:
         client = plain_cluster.connect(direct.bucket, endpoints=endpoint, retry_timeout=2)
         asyncio.run(fail_set_and_delete(StripesealStore(client)))
     deliver_with_new_signature(plain_cluster, direct.bucket, writes[0])
     assert list(direct.list_keys()) == []
+
+
+def test_resent_requests_of_delete_dir_keep_later_sets(plain_cluster: Cluster) -> None:
+    direct = plain_cluster.create_bucket()
+    direct.put("a/c/0", b"initial")
+    exchanges: list[Exchange] = []
+
+    def respond(exchange: Exchange) -> bytes:
+        exchanges.append(exchange)
+        response = exchange.forward_request(direct.endpoints[0])
+        return b"" if len(exchanges) == 1 else response
+
+    with run_proxy(respond) as endpoint:
+        asyncio.run(StripesealStore(plain_cluster.connect(direct.bucket, endpoints=endpoint)).delete_dir("a"))
+    assert list(direct.list_keys()) == []
+    tiles = {"a/c/0": b"later", "a/c/1": b"later"}
+    direct.upload(tiles)
+    for exchange in exchanges:
+        deliver_with_new_signature(plain_cluster, direct.bucket, exchange)
+    assert {tile.key: tile.data for tile in direct.scan("")} == tiles
+
+
+def test_delete_dir_keeps_tiles_under_legal_hold(plain_cluster: Cluster) -> None:
+    direct = plain_cluster.create_bucket()
+    direct.put("a/c/0", b"initial")
+    hold = ["--bucket", direct.bucket, "--prefix", "a/", "--name", direct.bucket, "--reason", "test"]
+    plain_cluster.run_command("legal-hold", "set", *hold)
+    with pytest.raises(RequestError, match="legal hold"):
+        asyncio.run(StripesealStore(direct).delete_dir("a"))
+    assert direct.get("a/c/0") == b"initial"
 
 
 def test_denied_delete_dir_names_set_that_it_cannot_stop(plain_cluster: Cluster) -> None:
@@ -238,5 +279,9 @@ def test_denied_delete_dir_names_set_that_it_cannot_stop(plain_cluster: Cluster)
     with run_proxy(respond) as endpoint, pytest.raises(UnknownOutcomeError):
         client = plain_cluster.connect(direct.bucket, endpoints=endpoint, retry_timeout=0, **keys)
         asyncio.run(StripesealStore(client).set("a/zarr.json", Buffer.from_bytes(b"1")))
-    with pytest.raises(RequestError, match=r"(?s)AccessDenied.*failed set of 'a/zarr.json'"):
-        asyncio.run(store.delete_dir("a"))
+    with (
+        run_gateway(direct, has_fence=False) as endpoint,
+        pytest.raises(RequestError, match=r"(?s)AccessDenied.*failed set of 'a/zarr.json'"),
+    ):
+        asyncio.run(StripesealStore(plain_cluster.connect(direct.bucket, endpoints=endpoint, **keys)).delete_dir("a"))
+    asyncio.run(store.delete_dir("a"))

@@ -76,6 +76,7 @@ func listAccessRules(t *testing.T) []accessRule {
 		{"PUT /tiles?extract=tar", "", buildArchive(t, tar.Header{Name: "study-10/k"}), writers, nameScope, false},
 		{"POST /tiles?delete", "", "<Delete><Object><Key>study-10/k</Key></Object></Delete>", "delete", nameScope, false},
 		{"POST /tiles?issue-ticket=" + strings.Repeat("0", callIDLength), "", `["study-10/k"]`, writers + " delete", nameScope, false},
+		{"POST /tiles?fence-prefix=study-10/", "", "", writers + " delete", nameScope, false},
 		{"GET /tiles?location", "", "", anyVerb, otherNameScope, false},
 		{"GET /tiles?versioning", "", "", anyVerb, otherNameScope, false},
 		{"HEAD /tiles", "", "", anyVerb, otherNameScope, false},
@@ -109,6 +110,7 @@ func TestEveryOperationHasAnAccessRule(t *testing.T) {
 func TestOperationsAgainstEveryVerbScopeAndSignature(t *testing.T) {
 	const accessKey = "caller"
 	store := emptyUploadStore{newFakeStore()}
+	store.setLevel(clustermap.Level3)
 	gateway, initialMap := startGateway(t, Config{Client: store, Maps: store}), store.GetMap()
 	token := TokenParameter + "=" + Token{AccessKey: accessKey, Bucket: testBucket, ExpiresAt: time.Now().Add(time.Hour)}.Sign(secretKey)
 	for _, rule := range listAccessRules(t) {

@@ -92,7 +92,7 @@ func (r *request) recordAudit(ended outcome) {
 	case r.key != "":
 		event.Action, event.Slide = r.describeTileRequest(ended)
 	case r.Method == http.MethodPost:
-		event.Action, event.IsPrefix = audit.ActionDelete, true
+		event.Action, event.Slide, event.IsPrefix = audit.ActionDelete, r.Query.Get(fencePrefixParameter), true
 	case r.isRead() && (ended == outcomeDenied || r.operation != nil && slices.Contains(r.operation.parameters, "prefix")):
 		event.Action, event.Slide, event.IsPrefix = audit.ActionList, r.Query.Get("prefix"), r.bucket != ""
 	case r.isRead():

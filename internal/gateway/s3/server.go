@@ -70,6 +70,7 @@ type Store interface {
 	FindEarlierAttempt(ctx context.Context, bucket, key string, digest [md5.Size]byte) (time.Time, error)
 	PreparePuts(ctx context.Context, bucket string, keys []string)
 	IssueWriteTicket(ctx context.Context, callID, bucket string, keys []string) (string, error)
+	FencePrefix(ctx context.Context, bucket, prefix string) error
 }
 
 // Config configures a Server. Zero values mean the defaults.

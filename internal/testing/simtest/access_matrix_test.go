@@ -69,6 +69,7 @@ func listMethodRules() []methodRule {
 		{rpc.MethodScanCatalog, &protocol.CatalogRequest{Bucket: bucket, Prefix: prefix, Limit: 1, IsForDelete: true}, "delete", nameScope},
 		{rpc.MethodDeletePrefix, &protocol.DeletePrefixRequest{Bucket: bucket, Selection: selection}, "delete", nameScope},
 		{rpc.MethodDeleteLocalities, &protocol.DeleteLocalitiesRequest{Bucket: bucket, Prefix: prefix, LocalityPrefixes: []string{prefix}}, "delete", nameScope},
+		{rpc.MethodFencePrefix, &protocol.FencePrefixRequest{Bucket: bucket, Prefix: prefix}, "delete", nameScope},
 		{rpc.MethodFindDirectory, &protocol.CatalogRequest{Bucket: bucket, Prefix: prefix}, "admin", nameScope},
 		{rpc.MethodPurge, &protocol.PurgeRequest{Bucket: bucket, Prefix: prefix}, "admin", nameScope},
 		{rpc.MethodLogPurge, protocol.PurgeReceipt{Bucket: bucket, Prefix: prefix}, "admin", nameScope},

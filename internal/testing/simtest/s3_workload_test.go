@@ -29,6 +29,7 @@ func (w *workload) startS3Callers() {
 	w.gateways = []*caller{w.newCaller("gateway:2"), w.newCaller("gateway:3")}
 	behaviors := []func(*s3Call){
 		(*s3Call).abandonInProxy, (*s3Call).resendByProxy, (*s3Call).writeWithTicket, (*s3Call).retryBySDK,
+		(*s3Call).failBeforeDirectoryDelete,
 	}
 	for range s3CallerCount {
 		w.startLoop(w.observer, time.Second, func(context.Context, *caller) {

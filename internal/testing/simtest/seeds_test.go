@@ -41,7 +41,7 @@ var expectedEvents = []string{
 	"finalized an upgrade", "refused a finalization", "writes are accepted again",
 	"checked survivable failures: 1", "checked survivable failures: 2", "checked a drained node", "checked an approval of check-stop",
 	"swapped two addresses", "cancelled a drain after a split",
-	"abandoned signed write", "resent write", "ticketed write",
+	"abandoned signed write", "resent write", "ticketed write", directoryDeleteAPI,
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }
 

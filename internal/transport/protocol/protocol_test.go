@@ -33,6 +33,7 @@ func listExamples() []message {
 		&ScanRequest{Bucket: "bucket", Delimiter: "/", Limit: 10, Selections: []Selection{selection, {}}},
 		&ScanResponse{Pages: []Page{{Items: []Item{{Key: "a/b", Info: info}, {Key: "a/c/", IsCommonPrefix: true}}, Cursor: cursor}, {Items: []Item{}}}},
 		&CatalogRequest{Bucket: "bucket", Prefix: "a", From: "a/b", Limit: 10, IsForDelete: true},
+		&FencePrefixRequest{Bucket: "bucket", Prefix: "a", LocalityPrefixes: []string{"", "a/"}, RangeEnd: "end"},
 		&CatalogResponse{Ancestors: []string{"", "a/"}, Prefixes: []string{"a/b/"}, Cursor: cursor},
 		&FenceBucketRequest{Bucket: "bucket", MapVersion: 300},
 		&DeletePrefixRequest{ID: id, Fence: fence, Bucket: "bucket", Selection: selection, ModifiedBefore: 8},

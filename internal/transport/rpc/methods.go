@@ -23,6 +23,7 @@ const (
 	// MethodFenceLegalHolds takes a FenceBucketRequest, and has no response. It returns once the shard has
 	// applied every write that it will ever accept under the holds from before MapVersion.
 	MethodFenceLegalHolds = 141 | Public
+	MethodFencePrefix     = 200 | Public // FencePrefixRequest -> nothing
 )
 
 // Calls of clients about the cluster map: 16 to 31. They are JSON. Any node forwards them to the control group.

@@ -18,6 +18,7 @@ from stripeseal._client import Client
 from stripeseal._concurrency import map_ordered
 from stripeseal._errors import NotFoundError, RequestError, UnavailableError
 from stripeseal._read import read_range
+from stripeseal._ticket import fence_prefix
 from stripeseal._write import Mutation, Write, send_single_write, send_write
 from stripeseal._write_requests import check_key, plan_deletes, plan_put, plan_upload
 from stripeseal._zarr_calls import cancel_with_call, wrap_entry_points
@@ -32,6 +33,7 @@ _LIST_PAGE_LENGTH = 1000
 _range_versions: ContextVar[dict[str, str | None]] = ContextVar("range_versions")
 
 # The bucket and the key of each set of this process that is in flight, or that ended without a known outcome.
+# delete_dir needs them until the cluster is finalized to feature level 3.
 _unsettled_sets: dict[Cancellation, tuple[str, str]] = {}
 
 
@@ -131,18 +133,19 @@ class StripesealStore(Store):
     async def delete_dir(self, prefix: str) -> None:
         self._check_writable()
         directory = self._root + _convert_directory(prefix)
-        # A listing lacks the key of a set that is applied later. Only a delete of that key stops it.
         unsettled = {
             owner: key
             for owner, (bucket, key) in _unsettled_sets.copy().items()
             if bucket == self._client.bucket and key.startswith(directory) and owner.is_cancelled
         }
-        keys = chain(unsettled.values(), self._client.list_keys(directory))
         with cancel_with_call() as cancellation:
+            # A listing lacks the key of a set that is applied later. Without a fence, only a delete of it stops it.
+            is_fenced = await asyncio.to_thread(fence_prefix, self._client._transport, self._client.bucket, directory)
+            keys = chain([] if is_fenced else unsettled.values(), self._client.list_keys(directory))
             try:
                 await asyncio.to_thread(self._client._delete_keys, keys, cancellation)
             except RequestError as error:
-                if unsettled:
+                if unsettled and not is_fenced:
                     key = next(iter(unsettled.values()))
                     error.add_note(f"A failed set of {key!r} may still be applied, and only a delete of it stops that.")
                 raise
