@@ -33,7 +33,9 @@ That serves set-ups which we had planned to refuse: a loader shared with validat
 
 `test_lightning_random.py` draws Trainer options, hooks, tuners, failures and five kinds of checkpoint. Its oracle is a position that
 the module keeps in its own checkpoints. 200 seeds pass with Lightning 2.6.6. Its first 13 failures were a wrong guess of the
-oracle: `lr_find` sets `limit_val_batches`.
+oracle: `lr_find` sets `limit_val_batches`. The earlier code fails 22 of the first 30 seeds.
+
+We guessed 2.2 as the lower bound. The Lightning tests pass with 2.5.5, but 5 fail with 2.5.0 and 26 with 2.2.5, so the bound is 2.5.5.
 
 ## Left
 

@@ -468,6 +468,14 @@ def test_package_without_entry_points_trains_but_refuses_to_resume(dataset: Shuf
     assert resumed.batches == original.batches[3:]
 
 
+def test_overfit_batches_is_refused(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    with pytest.raises(RuntimeError, match=r"overfit_batches=2 .* train with DataLoader"):
+        create_trainer(tmp_path, overfit_batches=2).fit(RecordingModule(partial(TileLoader, dataset)))
+    module = RecordingModule(partial(DataLoader, dataset, batch_size=None))
+    create_trainer(tmp_path, overfit_batches=2).fit(module)
+    assert module.batches == 3 * list_consecutive_batches(dataset, 2)
+
+
 def test_wrapped_loader_is_refused(dataset: ShuffledTiles, tmp_path: Path) -> None:
     wrapper: Any = map(sorted, TileLoader(dataset))
     with pytest.raises(RuntimeError, match="give Lightning the TileLoader itself"):

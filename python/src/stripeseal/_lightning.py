@@ -225,7 +225,7 @@ class _TileLoaderCallback:
         loaders = list(dict.fromkeys(_list_tile_loaders(self._package, trainer.train_dataloader)))
         if loaders:
             self._precede_other_callbacks(trainer)
-            self._check_training_step(trainer)
+            self._check_trainer(trainer)
         states = self._get_states()
         for index, loader in enumerate(loaders):
             if loader not in self._queues and (states or self._is_resuming):
@@ -236,7 +236,12 @@ class _TileLoaderCallback:
         self._states = states
         self._queues = {loader: self._queues.get(loader) or _FetchQueue(loader) for loader in loaders}
 
-    def _check_training_step(self, trainer: Any) -> None:
+    def _check_trainer(self, trainer: Any) -> None:
+        if trainer.overfit_batches:
+            raise RuntimeError(
+                f"overfit_batches={trainer.overfit_batches} needs the same batches in each epoch, but a TileLoader "
+                "advances; train with DataLoader(dataset, batch_size=None) instead"
+            )
         parameters = inspect.signature(trainer.lightning_module.training_step).parameters
         self._takes_dataloader_iter = "dataloader_iter" in parameters
         if self._takes_dataloader_iter and len(_list_loaders(self._package, trainer.train_dataloader)) > 1:

@@ -11,8 +11,8 @@ from importlib import import_module
 VERSION_BOUNDS = {
     "dask": ("2025.1", "2027"),
     "distributed": ("2025.1", "2027"),
-    "lightning.pytorch": ("2.2", "2.7"),
-    "pytorch_lightning": ("2.2", "2.7"),
+    "lightning.pytorch": ("2.5.5", "2.7"),
+    "pytorch_lightning": ("2.5.5", "2.7"),
     "torch": ("2.6", "2.14"),
     "zarr": ("3.1.3", "3.5"),
 }
