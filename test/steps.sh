@@ -12,6 +12,15 @@ run_step() {
   return "$status"
 }
 
+# run_steps COMMAND... runs each command in turn, also after one has failed.
+run_steps() {
+  local status=0 command
+  for command in "$@"; do
+    run_step "$command" || status=$?
+  done
+  return "$status"
+}
+
 # start_background COMMAND... runs the command beside the others that were started.
 start_background() {
   "$@" &
