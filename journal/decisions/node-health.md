@@ -15,7 +15,7 @@ other nodes, and 30% of GETs then failed. A firewalled node, and one that was do
 | 8 fixed peers, spread over the ID order | Chosen. The model test demotes exactly the nodes behind a faulty uplink, up to a third of 600. |
 
 Probes use the bulk connection, so a black hole does not block the connection of Raft messages. The cost of fixed peers: their connections stay
-open, so a stateful firewall that drops only new ones goes unnoticed.
+open, so a stateful firewall that drops only new ones went unnoticed at first. Every eighth probe, each probe after a failure and those of `check-stop` now dial.
 
 ## Verdict
 

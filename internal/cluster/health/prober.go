@@ -23,7 +23,9 @@ const (
 	probeTimeout = 5 * time.Second
 	// idleRoundCount is the number of rounds over which the probes are spread while none fails.
 	idleRoundCount = 4
-	maxErrorLength = 120
+	// One in listenerProbePeriod probes opens a connection, because a firewall may pass only those that are open.
+	listenerProbePeriod = 8
+	maxErrorLength      = 120
 )
 
 var probePadding = make([]byte, probeSize)
@@ -53,6 +55,7 @@ type link struct {
 	target
 	observation          Observation
 	hasResult, isProbing bool
+	probeCount           int
 }
 
 type target struct {
@@ -64,11 +67,13 @@ type target struct {
 // StartProber answers probes from now on, and sends its own in the background.
 func StartProber(config Config) *Prober {
 	response := [][]byte{wire.AppendUvarint(nil, config.NodeID), probePadding}
-	config.Server.HandleInline(rpc.MethodProbePeer, func(_ rpc.Request, responder rpc.Responder) rpc.Starter {
-		responder.QueueResponse(response)
-		responder.Flush()
-		return nil
-	})
+	for _, method := range []rpc.Method{rpc.MethodProbePeer, rpc.MethodProbeListener} {
+		config.Server.HandleInline(method, func(_ rpc.Request, responder rpc.Responder) rpc.Starter {
+			responder.QueueResponse(response)
+			responder.Flush()
+			return nil
+		})
+	}
 	prober := &Prober{config: config}
 	config.Scheduler.Go(func() {
 		for round := int(config.NodeID); ; round++ {
@@ -109,9 +114,19 @@ func (p *Prober) startRound(round int) {
 	for index, peer := range p.links {
 		if !peer.isProbing && (hasFailure || !peer.hasResult || (index+round)%idleRoundCount == 0) {
 			peer.isProbing = true
-			p.config.Scheduler.Go(func() { p.recordResult(peer, p.sendProbe(peer.target, probeTimeout)) })
+			method := peer.takeNextMethod()
+			p.config.Scheduler.Go(func() { p.recordResult(peer, p.sendProbe(peer.target, method, probeTimeout)) })
 		}
 	}
+}
+
+// takeNextMethod requires a new connection after any failure. The peer's ID spreads the other handshakes over time.
+func (l *link) takeNextMethod() rpc.Method {
+	l.probeCount++
+	if l.observation.Failures&lastProbeMask != 0 || (l.probeCount+int(l.id))%listenerProbePeriod == 0 {
+		return rpc.MethodProbeListener
+	}
+	return rpc.MethodProbePeer
 }
 
 func (p *Prober) recordResult(peer *link, err error) {
@@ -132,9 +147,9 @@ func (o *Observation) addResult(err error) {
 	}
 }
 
-func (p *Prober) sendProbe(peer target, timeout time.Duration) error {
+func (p *Prober) sendProbe(peer target, method rpc.Method, timeout time.Duration) error {
 	ctx, transport, deadline := context.Background(), p.config.Transport, p.config.Scheduler.Now()+timeout
-	response, err := transport.Call(ctx, peer.address, rpc.MethodProbePeer, timeout, probePadding)
+	response, err := transport.Call(ctx, peer.address, method, timeout, probePadding)
 	if errors.Is(err, rpc.ErrNotSent) && !p.config.Maps.GetMap().HasLevel(clustermap.Level3) {
 		// A node of feature level 2 lacks the method. It reads the body of a ping, which tests one direction.
 		_, err = transport.Call(ctx, peer.address, rpc.MethodPing, deadline-p.config.Scheduler.Now(), probePadding)
@@ -162,7 +177,7 @@ func (p *Prober) ListObservations() (observations []Observation) {
 	return observations
 }
 
-// ProbePeers returns observations of one new probe of each peer, within timeout.
+// ProbePeers returns observations of one probe of each peer on a new connection, within timeout.
 func (p *Prober) ProbePeers(timeout time.Duration) []Observation {
 	p.mutex.Lock()
 	p.updateLinks()
@@ -171,7 +186,7 @@ func (p *Prober) ProbePeers(timeout time.Duration) []Observation {
 	observations := make([]Observation, len(links))
 	sched.RunParallel(p.config.Scheduler, len(links), func(index int) {
 		observations[index].Node = links[index].id
-		observations[index].addResult(p.sendProbe(links[index].target, timeout))
+		observations[index].addResult(p.sendProbe(links[index].target, rpc.MethodProbeListener, timeout))
 	})
 	return observations
 }

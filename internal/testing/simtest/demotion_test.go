@@ -227,6 +227,36 @@ func TestFailingLinksAreReportedWithoutADemotion(t *testing.T) {
 	})
 }
 
+// statefulFirewall refuses the calls to address that open a connection.
+type statefulFirewall struct {
+	rpc.Transport
+	address *string
+}
+
+func (f statefulFirewall) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if address == *f.address && method&rpc.NewConnection != 0 {
+		return nil, rpc.ErrNotSent
+	}
+	return f.Transport.Call(ctx, address, method, timeout, body...)
+}
+
+func TestNodeThatAcceptsNoNewConnectionIsUnreachable(t *testing.T) {
+	t.Parallel()
+	var address string
+	configure := func(config *node.Config) { config.Transport = statefulFirewall{config.Transport, &address} }
+	runTrial(t, simcluster.Options{Configure: configure}, func(r *trial) {
+		address = r.Machines[6].Address
+		if _, err := r.checkStop([]clustermap.NodeID{1}); !errors.Is(err, status.ErrNotHealthy) {
+			r.Fatalf("check-stop returned %v, expected %v", err, status.ErrNotHealthy)
+		}
+		r.WaitForStatus("node 7 down", 2*detectionTime, func(current *status.Status) bool {
+			return current.Nodes[6].State == clustermap.NodeDown
+		})
+		address = ""
+		r.WaitUntilHealthy()
+	})
+}
+
 // probeFilter fails the probes for whose address getError returns an error.
 type probeFilter struct {
 	rpc.Transport
@@ -234,7 +264,7 @@ type probeFilter struct {
 }
 
 func (f probeFilter) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	if err := f.getError(address); err != nil && method == rpc.MethodProbePeer {
+	if err := f.getError(address); err != nil && (method == rpc.MethodProbePeer || method == rpc.MethodProbeListener) {
 		return nil, err
 	}
 	return f.Transport.Call(ctx, address, method, timeout, body...)

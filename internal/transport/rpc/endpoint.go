@@ -199,6 +199,8 @@ func (e *Endpoint) startCall(group *CallGroup, address string, method Method, ca
 	case err != nil:
 	case e.isOwnAddress(address):
 		e.loopback.startCall(call, header, body)
+	case method&NewConnection != 0:
+		err = e.startOnNewConnection(address, call, header, body)
 	default:
 		err = e.useConnection(address, method, func(connection *outgoingConnection) error {
 			return connection.sendRequest(group, call, header, body)
@@ -207,6 +209,19 @@ func (e *Endpoint) startCall(group *CallGroup, address string, method Method, ca
 	if err != nil {
 		call.finish(nil, err)
 	}
+}
+
+// startOnNewConnection closes the connection when call finishes.
+func (e *Endpoint) startOnNewConnection(address string, call *pendingCall, header frameHeader, body [][]byte) error {
+	connection, handler := openConnection(e, address, cmp.Or(e.GetNodeSecret(), e.config.SecretKey)), call.handler
+	call.handler = func(response []byte, err error) {
+		connection.close(errConnectionIdle)
+		handler(response, err)
+	}
+	if err := connection.sendRequest(nil, call, header, body); err != nil {
+		return cmp.Or(connection.getRecentDialError(), ErrNotSent)
+	}
+	return nil
 }
 
 func newRequestHeader(method Method, body [][]byte) (frameHeader, error) {

@@ -141,5 +141,6 @@ const (
 
 // Package health: 300 to 309.
 const (
-	MethodProbePeer = 300 | Bulk // padding -> the node's ID, padding
+	MethodProbePeer     = 300 | Bulk          // padding -> the node's ID, padding
+	MethodProbeListener = 301 | NewConnection // as MethodProbePeer
 )

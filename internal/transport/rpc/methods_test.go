@@ -15,7 +15,8 @@ func TestMethodsAreDistinct(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	source = fmt.Appendf(source, "type Method uint16; const Public, Bulk Method = %d, %d", Public, Bulk)
+	source = fmt.Appendf(source, "type Method uint16; const NewConnection, Public, Bulk Method = %d, %d, %d",
+		NewConnection, Public, Bulk)
 	fileSet := token.NewFileSet()
 	file, err := parser.ParseFile(fileSet, "methods.go", source, 0)
 	if err != nil {

@@ -48,6 +48,8 @@ func (e RemoteError) Error() string { return string(e) }
 type Method uint16
 
 const (
+	// NewConnection marks a method each of whose calls has a connection of its own.
+	NewConnection Method = 1 << 13
 	// Public marks a method that callers with an access key may use. Others need the node secret.
 	Public Method = 1 << 14
 	// Bulk marks a method whose large bodies use a separate connection from latency-critical ones.
