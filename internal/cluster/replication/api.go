@@ -156,7 +156,8 @@ type Replica interface {
 	// Erase has every voter apply the entries through index, erase released payloads and log
 	// records from its journal, and compact span in its store. Nodes that once had a replica do the
 	// same. It returns the nodes that have not confirmed this.
-	Erase(index uint64, span kv.Span) (pending []clustermap.NodeID)
+	// pattern is described at kv.Store.Compact, and needs feature level 3.
+	Erase(index uint64, span kv.Span, pattern *kv.KeyPattern) (pending []clustermap.NodeID)
 	GetStatus() Status
 	// HasSSDSpace reports whether a quorum of voters has space for a larger index. It takes no lock.
 	HasSSDSpace() bool

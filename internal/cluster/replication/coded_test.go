@@ -246,7 +246,7 @@ func TestEraseRemovesReleasedFragments(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.runOn(c.nodes[0], func(sched.Scheduler) {
-			if pending := c.nodes[0].getMachine(0).replica.Erase(reference.Index+1, kv.Span{Start: []byte{'t'}, End: []byte{'u'}}); len(pending) > 0 {
+			if pending := c.nodes[0].getMachine(0).replica.Erase(reference.Index+1, kv.Span{Start: []byte{'t'}, End: []byte{'u'}}, nil); len(pending) > 0 {
 				t.Errorf("nodes %v have not erased", pending)
 			}
 		})

@@ -17,7 +17,7 @@ func TestEraseIsNotConfirmedByAnotherNodeAtTheAddress(t *testing.T) {
 		changed.Nodes[5].State, changed.Nodes[6].State, changed.Nodes[6].Address = clustermap.NodeUp, clustermap.NodeUp, changed.Nodes[5].Address
 		leader.knownMap = &changed
 		c.runOn(leader, func(sched.Scheduler) {
-			pending := leader.getMachine(0).replica.Erase(1, kv.Span{Start: []byte("s"), End: []byte("t")})
+			pending := leader.getMachine(0).replica.Erase(1, kv.Span{Start: []byte("s"), End: []byte("t")}, nil)
 			if !slices.Equal(pending, []clustermap.NodeID{7}) {
 				c.Fatalf("the pending nodes are %v, expected node 7", pending)
 			}

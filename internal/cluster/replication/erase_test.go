@@ -20,7 +20,7 @@ func TestEraseEndsOnceAHungSSDIsDetected(t *testing.T) {
 			hung.host.SetSuspended(true)
 		})
 		c.runOn(leader, func(sched.Scheduler) {
-			pending := leader.getMachine(0).replica.Erase(1, kv.Span{Start: []byte("s"), End: []byte("t")})
+			pending := leader.getMachine(0).replica.Erase(1, kv.Span{Start: []byte("s"), End: []byte("t")}, nil)
 			if duration := c.world.Now() - startTime; duration > device.HangTimeout+2*time.Second || !slices.Equal(pending, []clustermap.NodeID{hung.id}) {
 				c.Fatalf("Erase took %v, and the pending nodes are %v", duration, pending)
 			}

@@ -27,7 +27,7 @@ func (s *faultyStore) Flush() error {
 	return s.Store.Flush()
 }
 
-func (s *faultyStore) Compact(kv.Span) error { return s.compactError }
+func (s *faultyStore) Compact(kv.Span, *kv.KeyPattern) error { return s.compactError }
 
 func TestLogRecordsDoNotOverfillAFollowersJournal(t *testing.T) {
 	runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 1, config: Config{JournalCapacity: smallJournalCapacity}}, func(c *testCluster) {
@@ -70,7 +70,7 @@ func TestEraseWithoutSpaceLeavesNodesPendingAndRunning(t *testing.T) {
 		}
 		leader := c.findLeader(0)
 		c.runOn(leader, func(sched.Scheduler) {
-			if pending := leader.getMachine(0).replica.Erase(1, kv.Span{Start: []byte("s"), End: []byte("t")}); len(pending) != len(c.nodes) {
+			if pending := leader.getMachine(0).replica.Erase(1, kv.Span{Start: []byte("s"), End: []byte("t")}, nil); len(pending) != len(c.nodes) {
 				c.Fatalf("the pending nodes are %v, expected all", pending)
 			}
 		})

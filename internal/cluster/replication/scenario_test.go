@@ -421,7 +421,7 @@ func TestEraseRemovesReleasedBytes(t *testing.T) {
 			t.Fatal(err)
 		}
 		index, span := c.nodes[0].host.replicas.get(0).commit, kv.Span{Start: []byte("t"), End: []byte("u")}
-		if pending := m.replica.Erase(index, span); len(pending) > 0 {
+		if pending := m.replica.Erase(index, span, nil); len(pending) > 0 {
 			t.Errorf("nodes %v are pending", pending)
 		}
 		if count := c.countNodesWithBytes(secret.Payload[0]) + c.countNodesWithBytes(secret.Command); count > 0 {
@@ -429,7 +429,7 @@ func TestEraseRemovesReleasedBytes(t *testing.T) {
 		}
 		c.readAllPayloads()
 		c.crashNode(c.nodes[3])
-		if pending := m.replica.Erase(index, span); len(pending) != 1 || pending[0] != 4 {
+		if pending := m.replica.Erase(index, span, nil); len(pending) != 1 || pending[0] != 4 {
 			t.Errorf("nodes %v are pending; expected node 4", pending)
 		}
 	})

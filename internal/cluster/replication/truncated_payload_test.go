@@ -27,7 +27,7 @@ func TestEraseRemovesThePayloadOfATruncatedEntry(t *testing.T) {
 		c.network.Heal()
 		c.sleepFor(3 * time.Second)
 		leader := c.findLeader(0)
-		pending := leader.getMachine(0).replica.Erase(leader.host.replicas.get(0).commit, kv.Span{Start: []byte("t"), End: []byte("u")})
+		pending := leader.getMachine(0).replica.Erase(leader.host.replicas.get(0).commit, kv.Span{Start: []byte("t"), End: []byte("u")}, nil)
 		if count := c.countNodesWithBytes(secret.Payload[0]); count > 0 || len(pending) > 0 {
 			t.Errorf("%d copies of the payload remain, and nodes %v are pending", count, pending)
 		}

@@ -15,6 +15,7 @@ import (
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/kv"
 	"stripeseal/internal/storage/segment"
 	"stripeseal/internal/transport/protocol"
 )
@@ -169,7 +170,11 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pend
 	p.state.RLock()
 	appliedIndex := p.state.GetTotals().AppliedIndex
 	p.state.RUnlock()
-	pending = append(pending, p.term.Replica.Erase(appliedIndex, codec.GetShardSpan(p.term.ID))...)
+	var pattern *kv.KeyPattern
+	if p.term.Maps.GetMap().HasLevel(clustermap.Level3) {
+		pattern = tileindex.GetErasePattern(p.term.ID, tile.NewRoutingPrefixSet(target.listBuckets(), []string{target.prefix}))
+	}
+	pending = append(pending, p.term.Replica.Erase(appliedIndex, codec.GetShardSpan(p.term.ID), pattern)...)
 	slices.Sort(pending)
 	return slices.Compact(pending), p.term.ReadConfirmed(func() error { return nil })
 }

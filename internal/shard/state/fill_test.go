@@ -280,12 +280,20 @@ func BenchmarkFill(b *testing.B) {
 	b.ReportMetric(float64(index.directory.GetCounters().Written[device.CauseIndex])/float64(max(count-initialCount, 1)), "written-B/entry")
 }
 
-// BenchmarkErase is the index's part of a purge in one shard. Run it with -benchtime 1x.
+// BenchmarkErase is the index's part of a purge of one slide, in all replicas. Run it with -benchtime 1x.
 func BenchmarkErase(b *testing.B) {
 	index := openFilledIndex(b)
 	filled := index.shards[0]
+	slide, _ := filled.locateTile(0)
+	prefix := tile.GetLocalityPrefix(filled.data.GetKey(slide, 0))
 	b.ResetTimer()
-	if err := index.store.Compact(codec.GetShardSpan(filled.id)); err != nil {
+	failures := make([]error, len(index.shards))
+	sched.RunParallel(sched.Real{}, len(index.shards), func(position int) {
+		id := index.shards[position].id
+		pattern := tileindex.GetErasePattern(id, tile.NewRoutingPrefixSet([]string{fillBucket}, []string{prefix}))
+		failures[position] = index.store.Compact(codec.GetShardSpan(id), pattern)
+	})
+	if err := cmp.Or(failures...); err != nil {
 		b.Fatal(err)
 	}
 	b.ReportMetric(float64(index.directory.GetCounters().Written[device.CauseIndex])/1e6, "written-MB")

@@ -28,7 +28,7 @@ func TestCompactEndsWhileAutomaticCompactionsLackSpace(t *testing.T) {
 		}
 	}
 	result := make(chan error, 1)
-	go func() { result <- store.Compact(kv.Span{Start: []byte("k"), End: []byte("l")}) }()
+	go func() { result <- store.Compact(kv.Span{Start: []byte("k"), End: []byte("l")}, nil) }()
 	select {
 	case err := <-result:
 		if closeErr := store.Close(); !errors.Is(err, device.ErrNoSpace) || closeErr != nil {

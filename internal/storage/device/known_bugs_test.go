@@ -23,7 +23,7 @@ func TestDeletesShrinkAnIndexOnASmallSSD(t *testing.T) {
 			}
 		}
 		requireSuccess(t, errors.Join(puts.Commit(), store.Flush(), deletes.Commit(), store.Flush()))
-		err := store.Compact(kv.Span{Start: []byte("k"), End: []byte("l")})
+		err := store.Compact(kv.Span{Start: []byte("k"), End: []byte("l")}, nil)
 		if errors.Is(err, device.ErrNoSpace) {
 			t.Fatal("the deletes have left no room for a compaction")
 		}

@@ -112,7 +112,7 @@ func runContract(t *testing.T, store Store, restart func(*rand.Rand) Store) {
 			requireNoError(t, store.Flush())
 			states = states[len(states)-1:]
 		case 2:
-			requireNoError(t, store.Compact(pickSpan(random)))
+			requireNoError(t, store.Compact(pickSpan(random), nil))
 		case 3:
 			store = restart(random)
 			recovered := readEntries(t, store, testSpan)

@@ -16,8 +16,8 @@ var ErrCorrupt = errors.New("index is corrupt")
 
 // Span is the keys from Start up to but excluding End.
 type Span struct {
-	Start []byte
-	End   []byte
+	Start []byte `cbor:"1,keyasint"`
+	End   []byte `cbor:"2,keyasint"`
 }
 
 // Reader reads one state of the store.
@@ -78,8 +78,9 @@ type Store interface {
 	NewSnapshot() Snapshot
 	// Flush makes all batches durable that were committed before the call.
 	Flush() error
-	// Compact rewrites span so that no file holds its deleted keys or values.
-	Compact(span Span) error
+	// Compact rewrites span so that no file holds its deleted keys or values. pattern, unless nil, covers an inner
+	// part of span, where that holds only for the keys that it selects.
+	Compact(span Span, pattern *KeyPattern) error
 	// IsolateSpans replaces the spans inside within whose keys should share no file with other keys.
 	// It affects only the bytes written, and is forgotten at a restart.
 	IsolateSpans(within Span, spans []Span)

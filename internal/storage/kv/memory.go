@@ -118,7 +118,7 @@ func (s *memoryStore) Flush() error {
 	return s.runLocked(func(m *Memory) { m.flushBatches(batchCount) })
 }
 
-func (s *memoryStore) Compact(Span) error { return s.Flush() }
+func (s *memoryStore) Compact(Span, *KeyPattern) error { return s.Flush() }
 
 func (*memoryStore) IsolateSpans(Span, []Span) {}
 

@@ -74,6 +74,9 @@ type Pebble struct {
 	identities fileIdentities
 
 	manifestMutex sync.Mutex
+	// These count the calls of replaceManifests. manifestMutex guards the second.
+	manifestRequestCount       atomic.Uint64
+	servedManifestRequestCount uint64
 	// manualCompactions maps the context of each compactSpan in progress to its context.CancelCauseFunc.
 	manualCompactions sync.Map
 

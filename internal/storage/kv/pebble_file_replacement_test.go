@@ -50,7 +50,7 @@ func TestCheckPathsAcceptsConcurrentCompactions(t *testing.T) {
 	go func() {
 		var err error
 		for range 10 {
-			err = errors.Join(err, setTiles(store, 0, 1000), store.Compact(Span{Start: []byte("t"), End: []byte("u")}))
+			err = errors.Join(err, setTiles(store, 0, 1000), store.Compact(Span{Start: []byte("t"), End: []byte("u")}, nil))
 		}
 		result <- err
 	}()

@@ -24,13 +24,16 @@ const (
 
 // Compact implements Store. It waits for the snapshots and iterators that were open at the call,
 // because they keep old values. It returns device.ErrNoSpace if the output does not fit.
-func (p *Pebble) Compact(span Span) error {
+func (p *Pebble) Compact(span Span, pattern *KeyPattern) error {
 	if bytes.Compare(span.Start, span.End) >= 0 {
 		return nil
 	}
 	p.waitForSnapshots()
 	return p.runUntilFailure(func() error {
-		err := p.rewriteSpan(span)
+		spans, err := p.narrowSpan(span, pattern)
+		if err == nil {
+			err = p.rewriteSpans(spans...)
+		}
 		if err == nil {
 			err = p.replaceManifests()
 		}
@@ -38,17 +41,19 @@ func (p *Pebble) Compact(span Span) error {
 	})
 }
 
-func (p *Pebble) rewriteSpan(span Span) error {
+func (p *Pebble) rewriteSpans(spans ...Span) error {
 	// Pebble moves a table down unchanged, tombstones included, unless another overlaps it. A range
 	// key deletion in a later table overlaps all tables of span and has no effect on their keys.
 	if err := p.database.Flush(); err != nil {
 		return err
 	}
-	if err := p.database.RangeKeyDelete(span.Start, span.End, pebble.NoSync); err != nil {
-		return err
-	}
-	if err := p.compactSpan(span); err != nil {
-		return err
+	for _, span := range spans {
+		if err := p.database.RangeKeyDelete(span.Start, span.End, pebble.NoSync); err != nil {
+			return err
+		}
+		if err := p.compactSpan(span); err != nil {
+			return err
+		}
 	}
 	return p.waitForTableRemoval()
 }
@@ -143,17 +148,25 @@ func (p *Pebble) scrubTable(name string, pacer *scrubPacer) error {
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(pacedFile{File: file, pacer: pacer})
+	reader, err := p.openTable(pacer.ctx, pacedFile{File: file, pacer: pacer})
 	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(pacer.ctx, readable, p.engineOptions.MakeReaderOptions())
-	if err != nil {
-		_ = readable.Close()
 		return err
 	}
 	defer reader.Close()
 	return reader.ValidateBlockChecksums()
+}
+
+// openTable takes over file.
+func (p *Pebble) openTable(ctx context.Context, file sstable.ReadableFile) (*sstable.Reader, error) {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(ctx, readable, p.engineOptions.MakeReaderOptions())
+	if err != nil {
+		_ = readable.Close()
+	}
+	return reader, err
 }
 
 type scrubPacer struct {

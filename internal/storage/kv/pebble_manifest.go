@@ -23,10 +23,15 @@ var fillerSpan = Span{Start: []byte("\x00\x00"), End: []byte("\x00\x01")}
 
 // replaceManifests removes the manifests that exist now, because they hold the first and last key
 // of every removed table. Pebble has no call for that, but it starts a new manifest at an edit that
-// adds more tables than the store has.
+// adds more tables than the store has. Calls that wait together share one replacement.
 func (p *Pebble) replaceManifests() error {
+	requestNumber := p.manifestRequestCount.Add(1)
 	p.manifestMutex.Lock()
 	defer p.manifestMutex.Unlock()
+	if requestNumber <= p.servedManifestRequestCount {
+		return nil
+	}
+	requestCount := p.manifestRequestCount.Load()
 	oldNames, err := p.listManifests()
 	for isRotated := false; err == nil && !isRotated; {
 		var names []string
@@ -37,7 +42,7 @@ func (p *Pebble) replaceManifests() error {
 	}
 	// This edit follows the rotation, so the new manifest is complete and current after it.
 	if err == nil {
-		err = p.rewriteSpan(fillerSpan)
+		err = p.rewriteSpans(fillerSpan)
 	}
 	if err != nil {
 		return err
@@ -47,6 +52,7 @@ func (p *Pebble) replaceManifests() error {
 			return err
 		}
 	}
+	p.servedManifestRequestCount = requestCount
 	return nil
 }
 

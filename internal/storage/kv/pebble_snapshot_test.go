@@ -18,7 +18,7 @@ func TestCompactReturnsAFailureWhileSnapshotsCannotClose(t *testing.T) {
 	requireNoError(t, store.NewBatch().Commit())
 	store.recordFailure(io.ErrUnexpectedEOF)
 	result := make(chan error, 1)
-	go func() { result <- store.Compact(Span{Start: []byte("a"), End: []byte("b")}) }()
+	go func() { result <- store.Compact(Span{Start: []byte("a"), End: []byte("b")}, nil) }()
 	select {
 	case err := <-result:
 		if !errors.Is(err, io.ErrUnexpectedEOF) {

@@ -208,7 +208,7 @@ func TestCompactRemovesDeletedBytes(t *testing.T) {
 		batch.Delete(key)
 		snapshot := store.NewSnapshot()
 		time.AfterFunc(20*time.Millisecond, func() { _ = snapshot.Close() })
-		requireNoError(t, batch.Commit(), store.Compact(testSpan))
+		requireNoError(t, batch.Commit(), store.Compact(testSpan, nil))
 		for _, path := range findFiles(t, directory, "*") {
 			content, _ := os.ReadFile(path)
 			if bytes.Contains(content, secret) || bytes.Contains(content, secretKey) {
