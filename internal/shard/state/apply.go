@@ -95,6 +95,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 	}
 	m.usage.addRecords(records, 1)
 	m.pruneUrgentKeys(records...)
+	m.isolateGrownIndex()
 	c.checkInvariants()
 	c.storeResults(commands, results, position)
 	c.history.Store(batch, commands[len(commands)-1].HasLevel3())

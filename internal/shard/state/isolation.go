@@ -8,6 +8,9 @@ import (
 // million entries to 40,000 isolated slides.
 const minIsolatedDirectorySize = 48 << 10
 
+// minIsolatedIndexSize is the tile count from which the entries of a shard get tables of their own.
+const minIsolatedIndexSize = 8000
+
 // slideSizes is the total directory size of the segments that hold one locality, by locality.
 type slideSizes map[tile.RoutingKey]int
 
@@ -32,5 +35,13 @@ func (m *Machine) isolateSlides() {
 			localities = append(localities, counted.FirstKey.GetLocality())
 		}
 	}
-	m.GetView().GetIndex().IsolateLocalities(localities)
+	m.isIndexIsolated = m.totals.TileCount >= minIsolatedIndexSize
+	m.GetView().GetIndex().IsolateLocalities(localities, m.isIndexIsolated)
+}
+
+// isolateGrownIndex follows each apply. The caller holds the mutex.
+func (m *Machine) isolateGrownIndex() {
+	if !m.isIndexIsolated && m.totals.TileCount >= minIsolatedIndexSize {
+		m.isolateSlides()
+	}
 }

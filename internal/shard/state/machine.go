@@ -145,10 +145,11 @@ type Machine struct {
 	payloads     map[uint64]*Payload
 	segments     map[chunkstore.SegmentID]*Segment
 	// slideSizes also counts the segments that were removed since the last isolateSlides.
-	slideSizes  slideSizes
-	checkpoints checkpointState
-	usage       usageTable
-	slides      *tileindex.SlideTable
+	slideSizes      slideSizes
+	isIndexIsolated bool
+	checkpoints     checkpointState
+	usage           usageTable
+	slides          *tileindex.SlideTable
 	// urgentKeys is described in urgent_tiles.go.
 	urgentKeys map[tile.RoutingKey]struct{}
 }

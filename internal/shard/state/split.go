@@ -231,6 +231,9 @@ func (o *ImportOperation) apply(c *applyContext) WriteResult {
 	for _, record := range o.Segments {
 		if c.segments[record.Layout.ID] == nil {
 			c.segments[record.Layout.ID] = newSealedSegment(record, c.now)
+			if c.slideSizes.add(record) {
+				c.isolateSlides()
+			}
 		}
 		referenced := c.segments[record.Layout.ID]
 		referenced.SegmentRecord, referenced.OwnerShard = record, current.Peer
