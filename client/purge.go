@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
@@ -43,39 +45,75 @@ func (c *Client) PurgeName(ctx context.Context, bucket, name string) (PurgeResul
 }
 
 func (c *Client) purgePrefix(ctx context.Context, bucket, prefix string, isPartial bool) (PurgeResult, error) {
+	results, err := c.PurgeBatch(ctx, bucket, []string{prefix}, isPartial)
+	return results[0], err
+}
+
+// PurgeBatch is PurgeName, or Purge if isPartial, for up to 1,000 prefixes at once. It rewrites the checkpoint of
+// each shard at most once, where separate purges would each rewrite it. It returns one result for each prefix, also
+// after an error. Each has a receipt of its own, with the counts of the whole batch. If any prefix is under a legal
+// hold, nothing is purged. More than one prefix needs feature level 3.
+func (c *Client) PurgeBatch(ctx context.Context, bucket string, prefixes []string, isPartial bool) ([]PurgeResult, error) {
 	startedAt := c.scheduler.WallTime()
-	result, err := c.eraseDeleted(ctx, bucket, prefix, isPartial)
+	result, err := c.eraseDeleted(ctx, protocol.PurgeRequest{Bucket: bucket, Prefixes: prefixes, IsWholeName: !isPartial})
 	if errors.Is(err, ErrUnavailable) && slices.ContainsFunc(c.maps.GetMap().Nodes, isNodeDown) {
 		// Too few nodes may be up to rewrite a segment, so any of them may still hold a part of one.
 		result.PendingNodes = listMemberIDs(c.maps.GetMap())
 	}
+	results := slices.Repeat([]PurgeResult{result}, len(prefixes))
 	if err == nil || len(result.PendingNodes) > 0 {
-		result.Receipt.IsWholeName = !isPartial
-		c.issueReceipt(ctx, &result, bucket, prefix, startedAt)
+		sched.RunLimited(c.scheduler, len(prefixes), maxParallelRequests, func(index int) {
+			results[index].Receipt.IsWholeName = !isPartial
+			c.issueReceipt(ctx, &results[index], bucket, prefixes[index], startedAt)
+		})
 	}
-	return result, err
+	return results, err
 }
 
 func isNodeDown(node clustermap.Node) bool {
 	return node.State == clustermap.NodeDown || node.State == clustermap.NodeLost
 }
 
-func (c *Client) eraseDeleted(ctx context.Context, bucket, prefix string, isPartial bool) (PurgeResult, error) {
-	if err := validatePrefix(bucket, prefix); err != nil {
+// checkPurge returns why request is refused. It changes nothing.
+func (c *Client) checkPurge(ctx context.Context, request protocol.PurgeRequest) error {
+	for _, prefix := range request.Prefixes {
+		if err := validatePrefix(request.Bucket, prefix); err != nil {
+			return err
+		}
+	}
+	if err := request.Validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if _, err := c.getMapWithBucket(ctx, request.Bucket); err != nil {
+		return err
+	}
+	// A leader of version 2.1 would purge only the first prefix.
+	if len(request.Prefixes) > 1 {
+		clusterMap, err := c.refreshMap(ctx)
+		if err != nil {
+			return err
+		} else if err := clusterMap.RequireLevel(clustermap.Level3, "a purge of several prefixes"); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+	}
+	return c.runRequests(len(request.Prefixes), func(index int) error {
+		selection := LegalHold{Bucket: request.Bucket, Prefix: request.Prefixes[index], IsPartial: !request.IsWholeName}
+		return c.checkNotHeld(ctx, selection)
+	})
+}
+
+func (c *Client) eraseDeleted(ctx context.Context, request protocol.PurgeRequest) (PurgeResult, error) {
+	if err := c.checkPurge(ctx, request); err != nil {
 		return PurgeResult{}, err
 	}
-	if _, err := c.getMapWithBucket(ctx, bucket); err != nil {
-		return PurgeResult{}, err
-	}
-	if err := c.checkNotHeld(ctx, LegalHold{Bucket: bucket, Prefix: prefix, IsPartial: isPartial}); err != nil {
-		return PurgeResult{}, err
-	}
-	if err := c.abortPurgedUploads(ctx, bucket, prefix, isPartial); err != nil {
-		return PurgeResult{}, err
+	for _, prefix := range request.Prefixes {
+		if err := c.abortPurgedUploads(ctx, request.Bucket, prefix, !request.IsWholeName); err != nil {
+			return PurgeResult{}, err
+		}
 	}
 	var counts protocol.PurgeCounts
 	for attempt := 1; ; attempt++ {
-		result, err := c.purgeOnce(ctx, bucket, prefix, isPartial)
+		result, err := c.purgeOnce(ctx, request)
 		counts.Add(result.Receipt.PurgeCounts)
 		result.Receipt.PurgeCounts = counts
 		if err != nil || len(result.PendingNodes) == 0 || attempt == purgeAttemptCount {
@@ -117,8 +155,8 @@ func (c *Client) abortPurgedUploads(ctx context.Context, bucket, prefix string, 
 	})
 }
 
-func (c *Client) purgeOnce(ctx context.Context, bucket, prefix string, isPartial bool) (PurgeResult, error) {
-	request := protocol.PurgeRequest{ID: router.NewRequestID(c.scheduler), Bucket: bucket, Prefix: prefix, IsWholeName: !isPartial}
+func (c *Client) purgeOnce(ctx context.Context, request protocol.PurgeRequest) (PurgeResult, error) {
+	request.ID = router.NewRequestID(c.scheduler)
 	var result PurgeResult
 	var running []clustermap.ShardID
 	isStarted := map[clustermap.ShardID]bool{}

@@ -1,13 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (
@@ -17,8 +20,9 @@ const (
 
 type purgeCommand struct {
 	prefixFlags
-	IsMissingOK bool `name:"missing-ok" help:"Exit with 0 even if the cluster has no record of the prefix, as for a single key."`
-	IsJSON      bool `name:"json" help:"Print only the receipt, as JSON."`
+	PrefixFile  string `placeholder:"FILE" help:"Purge up to 1,000 prefixes, one on each line, in place of --prefix. That writes less than separate purges."`
+	IsMissingOK bool   `name:"missing-ok" help:"Exit with 0 even if the cluster has no record of the prefix, as for a single key."`
+	IsJSON      bool   `name:"json" help:"Print only the receipt, as JSON."`
 }
 
 // pendingNodesError lists the IDs of the nodes that may still hold purged tiles.
@@ -36,25 +40,68 @@ func (c *purgeCommand) Help() string {
 }
 
 func (c *purgeCommand) Run(ctx context.Context) error {
-	connection, err := c.dialForPrefix(ctx)
+	prefixes, description, dial := []string{c.Prefix}, fmt.Sprintf("the prefix %q", c.Prefix), c.dialForPrefix
+	if c.PrefixFile != "" {
+		var err error
+		if prefixes, err = c.readPrefixFile(); err != nil {
+			return err
+		}
+		description, dial = fmt.Sprintf("the prefixes of %q", c.PrefixFile), c.dial
+	}
+	connection, err := dial(ctx)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	purge := connection.PurgeName
-	if c.IsPartial {
-		purge = connection.Purge
+	hadUpload := make([]bool, len(prefixes))
+	for index, prefix := range prefixes {
+		hadUpload[index] = c.selectPrefix(prefix).hasOpenUpload(ctx, connection)
 	}
-	hadUpload := c.hasOpenUpload(ctx, connection)
-	result, err := purge(ctx, c.Bucket, c.Prefix)
+	results, err := connection.PurgeBatch(ctx, c.Bucket, prefixes, c.IsPartial)
 	switch {
 	case errors.Is(err, client.ErrNoSuchBucket):
-		return fmt.Errorf("purge the prefix %q: %w; to purge a deleted bucket, create it again first", c.Prefix, err)
-	case err != nil && len(result.PendingNodes) == 0:
-		return fmt.Errorf("purge the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
+		return fmt.Errorf("purge %s: %w; to purge a deleted bucket, create it again first", description, err)
+	case err != nil && len(results[0].PendingNodes) == 0:
+		return fmt.Errorf("purge %s in the bucket %q: %w", description, c.Bucket, err)
 	case err != nil:
 		fmt.Fprintln(os.Stderr, "note: the purge has stopped early, while nodes are down:", replaceControls(err.Error()))
 	}
+	var firstErr error
+	for index, prefix := range prefixes {
+		firstErr = cmp.Or(firstErr, c.selectPrefix(prefix).printResult(ctx, connection, results[index], hadUpload[index]))
+	}
+	return firstErr
+}
+
+// readPrefixFile skips empty lines, which would select the whole bucket.
+func (c *purgeCommand) readPrefixFile() ([]string, error) {
+	if c.Prefix != "" || c.IsAll {
+		return nil, errors.New("--prefix-file cannot be used together with --prefix or --all")
+	}
+	content, err := os.ReadFile(c.PrefixFile)
+	if err != nil {
+		return nil, fmt.Errorf("read --prefix-file: %w", err)
+	}
+	const byteOrderMark = "\ufeff"
+	isLineEnd := func(character rune) bool { return character == '\n' || character == '\r' }
+	prefixes := strings.FieldsFunc(strings.TrimPrefix(string(content), byteOrderMark), isLineEnd)
+	if err := (&protocol.PurgeRequest{Prefixes: prefixes}).Validate(); err != nil {
+		return nil, fmt.Errorf("--prefix-file %q: %w", c.PrefixFile, err)
+	}
+	return prefixes, nil
+}
+
+// selectPrefix returns the command for one prefix.
+func (c *purgeCommand) selectPrefix(prefix string) *purgeCommand {
+	selected := *c
+	selected.Prefix = prefix
+	return &selected
+}
+
+// printResult returns the error that decides the exit code.
+func (c *purgeCommand) printResult(
+	ctx context.Context, connection *client.Client, result client.PurgeResult, hadUpload bool,
+) error {
 	var matchErr error
 	if hasLiveTile := c.printNotes(ctx, connection, result.Receipt); !hasLiveTile && !hadUpload && !c.IsAll && len(result.PendingNodes) == 0 {
 		matchErr = c.checkSelectionKnown(ctx, connection)

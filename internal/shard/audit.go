@@ -135,7 +135,9 @@ func (s *Service) recordRequest(sender caller, request any, response codec.Encod
 		}
 		// A purge asks every shard, so the first one records it.
 		if progress, _ := response.(*protocol.PurgeResponse); isDenied || progress != nil && progress.IsFirstPoll && sender.keys.Start == "" {
-			addPrefix(audit.ActionPurge, request.Bucket, request.Prefix)
+			for _, prefix := range request.Prefixes {
+				addPrefix(audit.ActionPurge, request.Bucket, prefix)
+			}
 		}
 	}
 }

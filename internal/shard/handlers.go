@@ -214,14 +214,15 @@ func (c caller) checkRouting(bucket string, routingKey tile.RoutingKey) error {
 
 // purge serves rpc.MethodPurge.
 func (l *leader) purge(sender caller, request *protocol.PurgeRequest) (codec.Encodable, error) {
-	if err := sender.authorize(clustermap.VerbAdmin, request.Bucket, request.Prefix); err != nil {
-		return nil, err
+	scope := tile.Scope(sender.clusterMap.Credentials[sender.accessKey].Prefix)
+	for _, prefix := range request.Prefixes {
+		if err := sender.authorize(clustermap.VerbAdmin, request.Bucket, prefix); err != nil {
+			return nil, err
+		}
+		request.IsWholeName = request.IsWholeName || !scope.ContainsPrefix(prefix)
 	}
 	if err := l.term.ReadConfirmed(func() error { return nil }); err != nil {
 		return nil, err
-	}
-	if credential := sender.clusterMap.Credentials[sender.accessKey]; !tile.Scope(credential.Prefix).ContainsPrefix(request.Prefix) {
-		request.IsWholeName = true
 	}
 	return l.jobs.Purger.PollPurge(sender.clusterMap, request, l.service.AuditLog)
 }

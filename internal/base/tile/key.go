@@ -84,13 +84,6 @@ func (k RoutingKey) Split() (bucket, key string) {
 	return rest[:index], rest[index+1:]
 }
 
-// MayHavePrefix reports whether k is the routing key of a tile of bucket whose key starts with prefix.
-// With isPartial, it reports whether k can be the start of one.
-func (k RoutingKey) MayHavePrefix(bucket, prefix string, isPartial bool) bool {
-	known, expected := string(k[min(hashLength, len(k)):]), bucket+tileSeparator+prefix
-	return strings.HasPrefix(known, expected) || isPartial && strings.HasPrefix(expected, known)
-}
-
 // GetHashPrefix returns as much of the hash as k has. k may be a bound of a Range.
 func (k RoutingKey) GetHashPrefix() RoutingKey { return k[:min(len(k), hashLength)] }
 

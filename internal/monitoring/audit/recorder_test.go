@@ -162,7 +162,7 @@ func TestLargeArgumentsAndDeepNamesFitATile(t *testing.T) {
 		recorder.Add(newRead("viewer", strings.Repeat("a/", 200+index%7)+fmt.Sprint(index)), 1)
 	}
 	for _, batch := range recorder.CutAccesses().Encode(1, 0, cutTime, maxSize/16) {
-		redacted, err := RedactBatch(batch.Data, "slides", strings.Repeat("a/", 100), func(string) (bool, error) { return true, nil })
+		redacted, err := RedactBatch(batch.Data, "slides", []string{strings.Repeat("a/", 100)}, func(_, _ string) (bool, error) { return true, nil })
 		if err != nil || redacted == nil || len(redacted) > maxSize {
 			t.Fatalf("the redacted batch has %d bytes and error %v, and the limit of a tile is %d", len(redacted), err, maxSize)
 		}

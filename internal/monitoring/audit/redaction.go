@@ -57,9 +57,12 @@ func (e *Event) redact(prefixLength int) {
 	e.Slide, e.Digests = e.Slide[:prefixLength], digests[:min(last, (maxDigestCount-1)*digestSize)]+digests[last:]
 }
 
-// RedactBatch returns Batch.Data without the names in bucket that extend prefix, and for which isDead is
-// true. It returns nil if there is none. Every record, with its caller, times and count, stays.
-func RedactBatch(data []byte, bucket, prefix string, isDead func(name string) (bool, error)) ([]byte, error) {
+// RedactBatch returns Batch.Data without the names in bucket that extend one of prefixes, and for which
+// isDead is true. It returns nil if there is none.
+// Every record, with its caller, times and count, stays.
+func RedactBatch(
+	data []byte, bucket string, prefixes []string, isDead func(prefix, name string) (bool, error),
+) ([]byte, error) {
 	stored, err := decodeStoredBatch(data)
 	if err != nil {
 		return nil, err
@@ -67,9 +70,11 @@ func RedactBatch(data []byte, bucket, prefix string, isDead func(name string) (b
 	encoder, isChanged := newBatchEncoder(stored.node, stored.time), false
 	for _, record := range stored.records {
 		event, err := decodeEvent(record)
-		isRedacted := err == nil && event.Bucket == bucket && len(event.Slide) > len(prefix) && strings.HasPrefix(event.Slide, prefix)
-		if isRedacted {
-			isRedacted, err = isDead(event.Slide)
+		prefix, isRedacted := "", false
+		for rest := prefixes; err == nil && event.Bucket == bucket && len(rest) > 0 && !isRedacted; rest = rest[1:] {
+			if prefix = rest[0]; len(event.Slide) > len(prefix) && strings.HasPrefix(event.Slide, prefix) {
+				isRedacted, err = isDead(prefix, event.Slide)
+			}
 		}
 		if err != nil {
 			return nil, err

@@ -13,13 +13,13 @@ func TestRedactionRemovesOnlyDeadNamesBeyondThePrefix(t *testing.T) {
 		recorder.Add(newRead("viewer", name), index+1)
 	}
 	data := recorder.CutAccesses().Encode(1, 0, cutTime, 1<<20)[0].Data
-	isDead := func(name string) (bool, error) { return !bytes.Contains([]byte(name), []byte("live")), nil }
-	if unchanged, err := RedactBatch(data, "another-bucket", "", isDead); unchanged != nil || err != nil {
+	isDead := func(_, name string) (bool, error) { return !bytes.Contains([]byte(name), []byte("live")), nil }
+	if unchanged, err := RedactBatch(data, "another-bucket", []string{""}, isDead); unchanged != nil || err != nil {
 		t.Fatalf("a purge of another bucket returned %q and %v", unchanged, err)
 	}
 	for _, prefix := range []string{"study/patient/", "study/"} {
 		var err error
-		if data, err = RedactBatch(data, "slides", prefix, isDead); err != nil {
+		if data, err = RedactBatch(data, "slides", []string{prefix}, isDead); err != nil {
 			t.Fatal(err)
 		}
 	}

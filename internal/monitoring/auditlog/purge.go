@@ -99,7 +99,7 @@ func (r *redaction) rewriteBatches(batches []client.Result) error {
 		var data []byte
 		err := batch.Err
 		if err == nil {
-			data, err = audit.RedactBatch(batch.Data, r.request.Bucket, r.request.Prefix, r.isErasable)
+			data, err = audit.RedactBatch(batch.Data, r.request.Bucket, r.request.Prefixes, r.isErasable)
 		}
 		if err != nil {
 			return fmt.Errorf("redact the batch %s: %w", batch.Info.Key, err)
@@ -116,8 +116,8 @@ func (r *redaction) rewriteBatches(batches []client.Result) error {
 	return nil
 }
 
-func (r *redaction) isErasable(name string) (bool, error) {
-	if r.request.IsWholeName && !tile.Scope(r.request.Prefix).Contains(name) || r.holds.FindOverlap(r.request.Bucket, name) != nil {
+func (r *redaction) isErasable(prefix, name string) (bool, error) {
+	if r.request.IsWholeName && !tile.Scope(prefix).Contains(name) || r.holds.FindOverlap(r.request.Bucket, name) != nil {
 		return false, nil
 	}
 	return r.isDead(name)

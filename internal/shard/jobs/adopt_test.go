@@ -17,7 +17,7 @@ func TestKeyBoundsOfAnAdoptedStripeCoverAPartialKeyOfAnotherLocality(t *testing.
 		if record.FirstKey != whole || record.LastKey < whole {
 			t.Errorf("the bounds %q and %q exclude %q", record.FirstKey, record.LastKey, whole)
 		}
-		if actual := (purgeTarget{bucket: "bucket", prefix: "other/"}).mayMatch(record); actual != expected {
+		if actual := newPurgeTarget("bucket", "other/").mayMatch(record); actual != expected {
 			t.Errorf("mayMatch is %t with the partial key %q, expected %t", actual, partialName, expected)
 		}
 	}

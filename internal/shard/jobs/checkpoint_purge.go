@@ -40,7 +40,7 @@ func (c *Checkpointer) mayHaveDeadRecord(manifest *checkpoint.Manifest, target p
 	pendingKeys, isComplete := c.state.GetKeyLog().ListKeys(manifest)
 	snapshot := c.state.NewSnapshot()
 	defer snapshot.Close()
-	selection := state.PurgeTarget{Prefix: target.prefix, Matches: target.matches, MayStartWith: target.mayStartWith}
+	selection := state.PurgeTarget{Prefixes: target.prefixes, Matches: target.matches, HasName: target.hasName}
 	isAffected := snapshot.MayHaveDeadRecord(selection, func(check state.RecordVisitor) error {
 		for _, key := range pendingKeys {
 			if err := check([]byte(key), nil); err != nil {

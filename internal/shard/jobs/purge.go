@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
-	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
@@ -49,31 +47,6 @@ type purgeProgress struct {
 	retry     purgeRetry
 }
 
-// purgeTarget is the tiles that a purge erases, if they are dead. The earlier versions of the audit log's
-// batches are always among them.
-type purgeTarget struct {
-	bucket string
-	prefix string
-}
-
-// listBuckets includes the internal buckets, whose keys start with those of their objects.
-func (t purgeTarget) listBuckets() []string {
-	return []string{t.bucket, t.bucket + tile.UploadsSuffix, t.bucket + tile.PiecesSuffix}
-}
-
-func (t purgeTarget) matches(key tile.RoutingKey) bool {
-	bucket, name := key.Split()
-	return bucket == tile.AuditBucket || tile.GetOwnerBucket(bucket) == t.bucket && strings.HasPrefix(name, t.prefix)
-}
-
-// mayMatch reports whether a segment can hold a matching tile, without reading its directory.
-func (t purgeTarget) mayMatch(record state.SegmentRecord) bool {
-	locality := record.FirstKey.GetLocality()
-	bucket, prefix := locality.Split()
-	return locality != record.LastKey.GetLocality() || bucket == tile.AuditBucket ||
-		(tile.GetOwnerBucket(bucket) == t.bucket && (strings.HasPrefix(prefix, t.prefix) || strings.HasPrefix(t.prefix, prefix)))
-}
-
 // PollPurge starts a purge, or returns its progress. auditLog may be nil.
 func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRequest, auditLog AuditLog) (codec.Encodable, error) {
 	p.runner.lock()
@@ -105,7 +78,7 @@ func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRe
 		var pending []clustermap.NodeID
 		var counts protocol.PurgeCounts
 		p.runner.start(task{kind: jobPurge, run: func() (err error) {
-			pending, err = p.runPurge(purgeTarget{bucket: request.Bucket, prefix: request.Prefix}, &counts, p.redactAuditLog(auditLog, request))
+			pending, err = p.runPurge(newPurgeTarget(request.Bucket, request.Prefixes...), &counts, p.redactAuditLog(auditLog, request))
 			return err
 		}, finish: func(err error) {
 			progress.err, progress.response = err, protocol.PurgeResponse{PendingNodes: pending, PurgeCounts: counts}
@@ -134,9 +107,11 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pend
 	if err := p.purgeSegments(target, counts); err != nil {
 		return nil, err
 	}
-	for _, bucket := range target.listBuckets() {
-		if err := p.catalog.Purge(bucket, target.prefix); err != nil {
-			return nil, err
+	for _, bucket := range target.buckets {
+		for _, prefix := range target.prefixes {
+			if err := p.catalog.Purge(bucket, prefix); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if err := p.purgeSlideRecords(target); err != nil {
@@ -172,7 +147,7 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pend
 	p.state.RUnlock()
 	var pattern *kv.KeyPattern
 	if p.term.Maps.GetMap().HasLevel(clustermap.Level3) {
-		pattern = tileindex.GetErasePattern(p.term.ID, tile.NewRoutingPrefixSet(target.listBuckets(), []string{target.prefix}))
+		pattern = tileindex.GetErasePattern(p.term.ID, target.named)
 	}
 	pending = append(pending, p.term.Replica.Erase(appliedIndex, codec.GetShardSpan(p.term.ID), pattern)...)
 	slices.Sort(pending)
@@ -288,9 +263,8 @@ func (p *Purger) hasDeadMatch(layout *segment.Layout, target purgeTarget, isShar
 	if err != nil {
 		return false, err
 	}
-	buckets := target.listBuckets()
 	matches := slices.DeleteFunc(directory, func(member segment.Tile) bool {
-		return !member.Key.MayHavePrefix(tile.AuditBucket, "", member.IsKeyPartial) && !slices.ContainsFunc(buckets, func(bucket string) bool { return member.Key.MayHavePrefix(bucket, target.prefix, member.IsKeyPartial) })
+		return !target.matches(member.Key) && (!member.IsKeyPartial || !target.mayStartWith(member.Key))
 	})
 	if isShared {
 		return len(matches) > 0, nil

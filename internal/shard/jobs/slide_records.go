@@ -170,11 +170,5 @@ func (m *slideMaintainer) planPartitionStep() (work *tileindex.SlideMaintenance,
 
 // purgeSlideRecords removes the dead names of target from the slide records.
 func (e *environment) purgeSlideRecords(target purgeTarget) error {
-	return e.term.Index.PurgeSlides(target.mayStartWith, e.commitSlideWork)
-}
-
-// mayStartWith reports whether name is the start of a routing key of the target, and has its bucket.
-func (t purgeTarget) mayStartWith(name tile.RoutingKey) bool {
-	bucket, _ := name.SplitBoundary()
-	return bucket == t.bucket && name.MayHavePrefix(t.bucket, t.prefix, true)
+	return e.term.Index.PurgeSlides(target.hasName, e.commitSlideWork)
 }

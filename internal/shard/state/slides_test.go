@@ -126,7 +126,8 @@ func (s *slideShard) balancePartitions(maxTileCount int64, stepCount int) bool {
 }
 
 func (s *slideShard) purgeNames(prefix string) {
-	matches := func(name tile.RoutingKey) bool { return name.MayHavePrefix(slideBucket, prefix, false) }
+	keys := tile.NewRoutingPrefixSet([]string{slideBucket}, []string{prefix})
+	matches := func(name tile.RoutingKey) bool { return keys.Contains(name.TrimHash()) }
 	s.require(s.getIndex().PurgeSlides(matches, func(work *tileindex.SlideMaintenance) error {
 		s.maintain(*work)
 		return nil

@@ -90,10 +90,10 @@ func (f *recordFinder) findValue(key []byte) []byte {
 
 // PurgeTarget selects the tiles that a purge erases, if they are dead.
 type PurgeTarget struct {
-	// Prefix starts the keys of all of them.
-	Prefix string
-	// Matches takes a routing key, and MayStartWith the start of one.
-	Matches, MayStartWith func(tile.RoutingKey) bool
+	// One of Prefixes starts the key of each.
+	Prefixes []string
+	// Matches takes a routing key, and HasName the start of one.
+	Matches, HasName func(tile.RoutingKey) bool
 }
 
 // MayHaveDeadRecord reports whether a record that visitRecords visits tells anything about a dead tile of target.
@@ -104,7 +104,7 @@ func (s Snapshot) MayHaveDeadRecord(target PurgeTarget, visitRecords func(Record
 		return true
 	}
 	readErr := tileindex.ReadStore(s.store, s.id, tileindex.AllKeys, func(index *tileindex.Reader) {
-		checker := deadRecordChecker{prefix: []byte(target.Prefix), target: target, index: index, finder: finder}
+		checker := deadRecordChecker{target: target, index: index, finder: finder}
 		err = visitRecords(func(key, value []byte) error {
 			if checker.isDead(tileindex.StoredRecord{Key: key, Value: value}) {
 				return errHasDeadRecord
@@ -117,7 +117,6 @@ func (s Snapshot) MayHaveDeadRecord(target PurgeTarget, visitRecords func(Record
 
 // deadRecordChecker compares the records of a checkpoint with the current ones.
 type deadRecordChecker struct {
-	prefix []byte
 	target PurgeTarget
 	index  *tileindex.Reader
 	finder *recordFinder
@@ -127,7 +126,7 @@ func (d *deadRecordChecker) isDead(stored tileindex.StoredRecord) bool {
 	if stored.IsEntry() {
 		return stored.DescribesDeadTile(d.index, d.target.Matches)
 	} else if stored.IsSlideRecord() {
-		return stored.HasDeadName(d.index, d.target.MayStartWith)
+		return stored.HasDeadName(d.index, d.target.HasName)
 	}
 	switch stored.Key[0] {
 	case codec.TotalsRecordKind, codec.SegmentUsageRecordKind, codec.RangeStateRecordKind, codec.ReclaimTimeRecordKind:
@@ -141,7 +140,9 @@ func (d *deadRecordChecker) isDead(stored tileindex.StoredRecord) bool {
 		return reader.Err() != nil || d.isDeadKey(record.FirstKey) || d.isDeadKey(record.LastKey)
 	}
 	// Any other kind of record may have keys in another form.
-	if !bytes.Contains(stored.Key, d.prefix) && !bytes.Contains(stored.Value, d.prefix) {
+	if !slices.ContainsFunc(d.target.Prefixes, func(prefix string) bool {
+		return bytes.Contains(stored.Key, []byte(prefix)) || bytes.Contains(stored.Value, []byte(prefix))
+	}) {
 		return false
 	}
 	current := d.finder.findValue(stored.Key)

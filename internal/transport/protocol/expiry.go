@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"math"
 
 	"stripeseal/internal/base/wire"
@@ -57,22 +58,32 @@ func (r *DeletePrefixResponse) Decode(reader *wire.Reader) {
 	}
 }
 
-// PurgeRequest has a shard physically erase the tiles under Prefix that were deleted or
+// These limit the prefixes of one purge, and their total size.
+const (
+	MaxPurgePrefixCount = 1000
+	MaxPurgePrefixBytes = 128 << 10
+)
+
+// PurgeRequest has a shard physically erase the tiles under Prefixes that were deleted or
 // overwritten before the first request with this ID. The sender repeats it, to every shard,
 // until the response is complete.
 type PurgeRequest struct {
 	ID     RequestID
 	Bucket string
-	Prefix string
-	// IsWholeName limits the redaction of the audit log to the names that Prefix selects as a tile.Scope.
+	// Prefixes is not empty. More than one needs feature level 3.
+	Prefixes []string
+	// IsWholeName limits the redaction of the audit log to the names that a prefix selects as a tile.Scope.
 	IsWholeName bool
 }
 
 // Encode returns the request's slices.
 func (r *PurgeRequest) Encode() [][]byte {
-	buffer := wire.AppendBytes(wire.AppendBytes(append([]byte(nil), r.ID[:]...), r.Bucket), r.Prefix)
-	if r.IsWholeName {
-		buffer = wire.AppendBool(buffer, true)
+	buffer := wire.AppendBytes(wire.AppendBytes(append([]byte(nil), r.ID[:]...), r.Bucket), r.Prefixes[0])
+	if r.IsWholeName || len(r.Prefixes) > 1 {
+		buffer = wire.AppendBool(buffer, r.IsWholeName)
+	}
+	for _, prefix := range r.Prefixes[1:] {
+		buffer = wire.AppendBytes(buffer, prefix)
 	}
 	return [][]byte{buffer}
 }
@@ -80,8 +91,27 @@ func (r *PurgeRequest) Encode() [][]byte {
 // Decode reads what Encode wrote.
 func (r *PurgeRequest) Decode(reader *wire.Reader) {
 	copy(r.ID[:], reader.Raw(len(r.ID)))
-	r.Bucket, r.Prefix = reader.Text(), reader.Text()
+	r.Bucket, r.Prefixes = reader.Text(), []string{reader.Text()}
 	r.IsWholeName = reader.Len() > 0 && reader.Bool()
+	for reader.Len() > 0 && len(r.Prefixes) <= MaxPurgePrefixCount {
+		r.Prefixes = append(r.Prefixes, reader.Text())
+	}
+	if r.Validate() != nil {
+		reader.Fail()
+	}
+}
+
+// Validate checks the number and the total size of the prefixes.
+func (r *PurgeRequest) Validate() error {
+	size := 0
+	for _, prefix := range r.Prefixes {
+		size += len(prefix)
+	}
+	if len(r.Prefixes) == 0 || len(r.Prefixes) > MaxPurgePrefixCount || size > MaxPurgePrefixBytes {
+		return fmt.Errorf("the purge has %d prefixes of %d bytes, expected 1 to %d prefixes of at most %d bytes in all",
+			len(r.Prefixes), size, MaxPurgePrefixCount, MaxPurgePrefixBytes)
+	}
+	return nil
 }
 
 // PurgeResponse is the progress of a purge in one shard. It is complete if IsRunning is false

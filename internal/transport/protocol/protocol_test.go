@@ -38,7 +38,7 @@ func listExamples() []message {
 		&FenceBucketRequest{Bucket: "bucket", MapVersion: 300},
 		&DeletePrefixRequest{ID: id, Fence: fence, Bucket: "bucket", Selection: selection, ModifiedBefore: 8},
 		&DeletePrefixResponse{DeletedCount: 3, Cursor: cursor},
-		&PurgeRequest{ID: id, Bucket: "bucket", Prefix: "a"},
+		&PurgeRequest{ID: id, Bucket: "bucket", Prefixes: []string{"a"}},
 		&PurgeResponse{IsRunning: true, PendingNodes: []clustermap.NodeID{1, 300}},
 	}
 }
