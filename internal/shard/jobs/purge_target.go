@@ -21,7 +21,9 @@ func newPurgeTarget(bucket string, prefixes ...string) purgeTarget {
 	buckets := []string{bucket, bucket + tile.UploadsSuffix, bucket + tile.PiecesSuffix}
 	named := tile.NewRoutingPrefixSet(buckets, prefixes)
 	all := slices.Concat(named, tile.NewRoutingPrefixSet([]string{tile.AuditBucket}, []string{""}))
-	return purgeTarget{buckets: buckets, prefixes: tile.NewPrefixSet(prefixes...), named: named, all: tile.NewPrefixSet(all...)}
+	return purgeTarget{
+		buckets: buckets, prefixes: tile.NewPrefixSet(prefixes...), named: named, all: tile.NewPrefixSet(all...),
+	}
 }
 
 func (t purgeTarget) matches(key tile.RoutingKey) bool { return t.all.Contains(key.TrimHash()) }

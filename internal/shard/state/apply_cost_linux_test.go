@@ -50,7 +50,9 @@ func newLogEntry(logged Operation, payloadSize int) replication.Entry {
 }
 
 // buildPutEntries returns inserts, each after the catalog records of its new localities.
-func buildPutEntries(data *dataset.Dataset, putCount, slideTileCount, entryTileCount int) (entries []replication.Entry) {
+func buildPutEntries(
+	data *dataset.Dataset, putCount, slideTileCount, entryTileCount int,
+) (entries []replication.Entry) {
 	source := &filledShard{data: data, random: rand.New(rand.NewPCG(1, 2))}
 	lastPrefix := ""
 	for first := 0; first < putCount; first += entryTileCount {

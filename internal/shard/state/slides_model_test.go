@@ -164,7 +164,9 @@ func (m *slideModel) split() {
 		}
 	}
 	slices.Sort(m.written)
-	copyKeys(slices.DeleteFunc(slices.Compact(m.written), func(key tile.RoutingKey) bool { return !target.Keys.Contains(key) }))
+	copyKeys(slices.DeleteFunc(slices.Compact(m.written), func(key tile.RoutingKey) bool {
+		return !target.Keys.Contains(key)
+	}))
 	m.written, child.now = nil, parent.now
 	own.Keys.End, own.Phase = target.Keys.Start, PhaseHandingOff
 	parent.commit(&SplitOperation{Step: StepHandOff, Target: own}, 0)

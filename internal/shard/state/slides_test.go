@@ -200,14 +200,16 @@ func TestSlideIsCompleteUntilItsNextChange(t *testing.T) {
 		}, true, false},
 		{"a batch with the marker", func() tileindex.Position { return s.putKeys(marker, first) }, true, true},
 		{"a batch that puts and deletes the marker", func() tileindex.Position {
-			return s.write(slideBucket, protocol.Mutation{Key: marker}, protocol.Mutation{Kind: protocol.MutationDelete, Key: marker})
+			return s.write(slideBucket, protocol.Mutation{Key: marker},
+				protocol.Mutation{Kind: protocol.MutationDelete, Key: marker})
 		}, true, false},
 	} {
 		if position := step.run(); step.isChange {
 			lastChange = position
 		}
 		if slide := s.getSlide(first); slide.LastChange != lastChange || slide.IsComplete() != step.isComplete {
-			t.Fatalf("after %s the record is %+v, expected the last change %+v and completion %t", step.name, slide, lastChange, step.isComplete)
+			t.Fatalf("after %s the record is %+v, expected the last change %+v and completion %t",
+				step.name, slide, lastChange, step.isComplete)
 		}
 	}
 	slide := s.getSlide(first)
@@ -264,7 +266,8 @@ func TestInternalBucketsHaveNoSlideRecords(t *testing.T) {
 		s.write(bucket, listMutations(protocol.MutationPut, append(listKeys("s/%d", 20), "s/_SUCCESS")...)...)
 	}
 	if records := s.verifyRecords(); len(records.Slides) != 1 || records.Slides[0].TileCount != 0 {
-		t.Errorf("there are %d records, of which the first is %+v; expected only an empty one", len(records.Slides), records.Slides[0])
+		t.Errorf("there are %d records, of which the first is %+v; expected only an empty one",
+			len(records.Slides), records.Slides[0])
 	}
 }
 

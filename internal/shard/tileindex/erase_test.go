@@ -35,7 +35,7 @@ func TestErasePatternFindsDeletedEntriesAndCatalogRecords(t *testing.T) {
 		New(store, 1).IsolateLocalities(nil, true)
 		batch := store.NewBatch()
 		for number := range 100 {
-			batch.Set(getIndexSpan(1, tile.Range{Start: tile.NewRoutingKey("bucket", fmt.Sprint(number))}).Start, nil)
+			batch.Set(getIndexSpan(1, tile.Range{Start: tile.NewRoutingKey("bucket", fmt.Sprint(number, "/tile"))}).Start, nil)
 		}
 		batch.Delete(getIndexSpan(1, tile.Range{Start: key}).Start)
 		requireNoError(batch.Commit())

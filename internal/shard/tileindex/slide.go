@@ -61,7 +61,8 @@ func (r *Record) getTotals() TileTotals {
 		return TileTotals{}
 	}
 	info := &r.Entry.Info
-	return TileTotals{TileCount: 1, Bytes: int64(info.GetObjectSize()), OldestAt: info.ModifiedAt, NewestAt: info.ModifiedAt}
+	size := int64(info.GetObjectSize())
+	return TileTotals{TileCount: 1, Bytes: size, OldestAt: info.ModifiedAt, NewestAt: info.ModifiedAt}
 }
 
 func (t *TileTotals) add(added TileTotals) {

@@ -67,14 +67,17 @@ func (p Position) Append(buffer []byte) []byte {
 
 // ReadPosition reads what Position.Append wrote.
 func ReadPosition(reader *wire.Reader) Position {
-	return Position{Depth: reader.Uvarint(), Term: reader.Uvarint(), Index: reader.Uvarint(), Operation: int(reader.Uvarint())}
+	return Position{
+		Depth: reader.Uvarint(), Term: reader.Uvarint(), Index: reader.Uvarint(), Operation: int(reader.Uvarint()),
+	}
 }
 
 // appendSummary appends the fields that slides and partitions share.
 func appendSummary(buffer []byte, totals *TileTotals, history *History) []byte {
 	// The times are close to each other.
 	for _, value := range [...]int64{
-		totals.TileCount, totals.Bytes, totals.NewestAt, totals.OldestAt ^ totals.NewestAt, history.ChangedAt ^ totals.NewestAt,
+		totals.TileCount, totals.Bytes, totals.NewestAt,
+		totals.OldestAt ^ totals.NewestAt, history.ChangedAt ^ totals.NewestAt,
 	} {
 		buffer = wire.AppendUvarint(buffer, value)
 	}

@@ -17,7 +17,9 @@ func TestCompactWithAPatternRewritesOnlyTheTablesOfItsKeys(t *testing.T) {
 	// Random bytes are stored uncompressed.
 	name, secret := "m"+string(makeValue(-1)[21:]), makeValue(-2)[21:]
 	span := Span{Start: []byte("t"), End: []byte("u")}
-	pattern := &KeyPattern{Span: Span{Start: []byte("tx"), End: []byte("ty")}, GroupLength: 6, Prefixes: tile.NewPrefixSet("b", "m")}
+	pattern := &KeyPattern{
+		Span: Span{Start: []byte("tx"), End: []byte("ty")}, GroupLength: 6, Prefixes: tile.NewPrefixSet("b", "m"),
+	}
 	key := []byte("tx0170" + name)
 	var manyKeys [][]byte
 	for group := range maxCompactedGroupCount + 2 {
@@ -33,8 +35,10 @@ func TestCompactWithAPatternRewritesOnlyTheTablesOfItsKeys(t *testing.T) {
 		remove     func(batch Batch, key []byte)
 		isNameLive bool
 	}{
-		"deleted":      {keys: [][]byte{key, []byte("tx0330" + name)}, remove: Batch.Delete},
-		"overwritten":  {keys: [][]byte{key}, remove: func(batch Batch, key []byte) { batch.Set(key, nil) }, isNameLive: true},
+		"deleted": {keys: [][]byte{key, []byte("tx0330" + name)}, remove: Batch.Delete},
+		"overwritten": {keys: [][]byte{key}, isNameLive: true, remove: func(batch Batch, key []byte) {
+			batch.Set(key, nil)
+		}},
 		"other record": {keys: [][]byte{[]byte("ta"), []byte("tz" + name)}, remove: Batch.Delete},
 		"deleted span": {keys: [][]byte{key}, remove: func(batch Batch, _ []byte) {
 			batch.DeleteSpan(Span{Start: []byte("tx0170c"), End: []byte("tx0170n")})

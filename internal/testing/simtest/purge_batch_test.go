@@ -52,7 +52,8 @@ func TestPurgeBatchIsRefusedAsAWhole(t *testing.T) {
 		}
 		requireRefusal(client.ErrInvalid)
 		s.Require(getError(s.Administer(control.AdminRequest{Action: control.FinalizeUpgrade, Level: clustermap.Level3})))
-		s.Require(s.client.SetLegalHolds(background, simcluster.Bucket, client.LegalHold{Prefix: "old-1/", Name: "case", Reason: "case"}))
+		hold := client.LegalHold{Prefix: "old-1/", Name: "case", Reason: "case"}
+		s.Require(s.client.SetLegalHolds(background, simcluster.Bucket, hold))
 		requireRefusal(client.ErrLegalHold)
 	})
 }
