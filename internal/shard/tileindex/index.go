@@ -104,12 +104,12 @@ func GetLocalityRange(locality tile.RoutingKey) tile.Range {
 	return tile.Range{Start: locality, End: tile.GetPrefixEnd(locality)}
 }
 
-// IsolateLocalities replaces the localities whose entries get tables of their own in the store. With isLarge, no
-// other entry shares a table with the shard's other records either, all of which a purge rewrites.
+// IsolateLocalities replaces the localities whose entries get tables of their own in the store. With isLarge, the
+// other entries and the write history share no table with the records that every purge rewrites.
 func (x Index) IsolateLocalities(localities []tile.RoutingKey, isLarge bool) {
 	var spans []kv.Span
 	if isLarge {
-		spans = append(spans, getIndexSpan(x.id, AllKeys))
+		spans = append(spans, getIndexSpan(x.id, AllKeys), getHistorySpan(x.id))
 	}
 	for _, locality := range localities {
 		spans = append(spans, getIndexSpan(x.id, GetLocalityRange(locality)))

@@ -14,6 +14,8 @@ type KeyPattern struct {
 	GroupLength int  `cbor:"2,keyasint"`
 	// One of Prefixes follows the group of each selected key.
 	Prefixes tile.PrefixSet `cbor:"3,keyasint"`
+	// Excluded, unless it has no Start, is a later span of which no key is selected.
+	Excluded Span `cbor:"4,keyasint"`
 }
 
 // matchKey returns the group of key if key is selected, or is the start of a selected key that reaches beyond its

@@ -78,8 +78,8 @@ type Store interface {
 	NewSnapshot() Snapshot
 	// Flush makes all batches durable that were committed before the call.
 	Flush() error
-	// Compact rewrites span so that no file holds its deleted keys or values. pattern, unless nil, covers an inner
-	// part of span, where that holds only for the keys that it selects.
+	// Compact rewrites span so that no file holds its deleted keys or values. pattern, unless nil, covers inner
+	// parts of span, where that holds only for the keys that it selects.
 	Compact(span Span, pattern *KeyPattern) error
 	// IsolateSpans replaces the spans inside within whose keys should share no file with other keys.
 	// It affects only the bytes written, and is forgotten at a restart.

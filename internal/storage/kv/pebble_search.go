@@ -19,7 +19,7 @@ const (
 	maxStepCount = 8
 )
 
-// narrowSpan returns the parts of span that Compact must rewrite: those outside the pattern's span, and the groups of
+// narrowSpan returns the parts of span that Compact must rewrite: those outside the pattern's spans, and the groups of
 // which a table has a selected key, live or not. Their bounds hold no more of a key than its group.
 func (p *Pebble) narrowSpan(span Span, pattern *KeyPattern) ([]Span, error) {
 	if pattern == nil {
@@ -42,7 +42,12 @@ func (p *Pebble) narrowSpan(span Span, pattern *KeyPattern) ([]Span, error) {
 	for _, group := range slices.Sorted(maps.Keys(search.groups)) {
 		spans = append(spans, pattern.getGroupSpan(group))
 	}
-	return p.joinSpans(append(spans, Span{Start: pattern.Span.End, End: span.End}))
+	rest := Span{Start: pattern.Span.End, End: span.End}
+	if len(pattern.Excluded.Start) > 0 {
+		spans = append(spans, Span{Start: rest.Start, End: pattern.Excluded.Start})
+		rest.Start = pattern.Excluded.End
+	}
+	return p.joinSpans(append(spans, rest))
 }
 
 // joinSpans joins the sorted spans that share a table of the last level, so that it is rewritten once.
