@@ -57,7 +57,7 @@ Runs from `9dd9c37` to `886d9f1` had 21 million more key operations, with no vio
 2. **Fixed in `886d9f1`: the loss of every SSD left no gap** for the records that nodes had not stored.
 3. **Not seen since `fa205ff`: `health` stayed `unavailable` after a recovery under load, while `unreadable` listed nothing,** in two of two runs. In the one that was traced, one chunk of a freed stripe had survived.
    Its tiles were readable, and compaction could not read the segment's directory. Six later recoveries of every SSD under load returned to `ok`.
-4. **Open: 43 tar uploads and 5 single writes of contended keys got the error of a [delayed write](../../docs/guarantees.md#missed-targets).** Earlier runs had it without a fault too. For 26 of the uploads it was a 500,
+4. **Open: 43 tar uploads and 5 single writes of contended keys got the error of a [delayed write](../../docs/guarantees.md#availability).** Earlier runs had it without a fault too. For 26 of the uploads it was a 500,
    since part of the archive was stored, although the message starts with "request refused". Another 129 writes with a late body got the 503.
 5. Two earlier runs each had a stall above 1.5 s with one node paused: 1.7 and 1.59 s. They were not traced.
 
@@ -108,7 +108,7 @@ Twelve scripts that reproduce faults of `ae6918f`, such as a hung disk, changed 
 
 The 49 errors gave no wrong answer:
 
-- **37 of 1,124 tar uploads got the 503 of a [delayed write](../../docs/guarantees.md#missed-targets),** also without a fault. Each overlapped another write of one of its keys, and that
+- **37 of 1,124 tar uploads got the 503 of a [delayed write](../../docs/guarantees.md#availability),** also without a fault. Each overlapped another write of one of its keys, and that
   refuses the whole archive. Trial runs on a busier machine had 27 of 367, and some during the upgrade.
 - **Six single puts of keys that had never been written got the same 503,** after 0.7 s, in one failover of two nodes that restarted at once. A leader that had only just
   become a replica would explain it, but it was not traced.
