@@ -93,6 +93,14 @@ func (c *Client) getMapWithBucket(ctx context.Context, bucket string) (*clusterm
 	return clusterMap, err
 }
 
+// FetchMap returns the cluster map of a node, without asking the control group. The commands use it.
+func (c *Client) FetchMap(ctx context.Context) (*clustermap.Map, error) {
+	if remote, isRemote := c.maps.(*remoteMaps); isRemote {
+		return remote.fetchMap(ctx, protocol.GetMapRequest{})
+	}
+	return c.maps.GetMap(), nil
+}
+
 func (c *Client) refreshMap(ctx context.Context) (*clustermap.Map, error) {
 	startedAt := c.scheduler.Now()
 	clusterMap, err := c.maps.RefreshMap(ctx)

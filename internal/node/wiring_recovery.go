@@ -15,6 +15,7 @@ func (n *Node) serveRecovery() {
 		ListNodeSecrets: n.listNodeSecrets,
 		Objects:         n.collector,
 		SweepUploads:    n.sweepUploads,
+		GetTime:         n.getTime,
 		CreateBucket:    n.Client.CreateBucket,
 		SetAsideStates:  config.SetAsideStates,
 		Transport:       config.Transport,

@@ -95,3 +95,8 @@ func (c *Collector) convertNestedError(operation string, cause error) error {
 	}
 	return protocol.NewError(protocol.StatusUnavailable, "%s: %v", operation, cause)
 }
+
+// CloseUpload ends an upload of any kind. Its pieces are then freed, unless its key refers to them.
+func (c *Collector) CloseUpload(ctx context.Context, upload Upload) error {
+	return c.store.CloseUpload(ctx, upload)
+}

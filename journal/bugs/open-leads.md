@@ -184,3 +184,10 @@ Hangs and refusals:
 - A destination that is briefly 90% full ends the automatic rack repair without rack redundancy.
 - Seen: a node exits if it must set aside a `state/` in the lower layer of an overlayfs.
 - A change of the control leader to version 2 just after a file system's mark is set can leave it stale on other nodes.
+
+## Leads on recovery, control and audit, after 6ff2f6d9
+
+Closed: the audit of a recycled body, a minority's drain or removal, a recovery's audit gap, and the health after an interrupted large put.
+
+Read again, and left because they lose nothing and give no wrong answer: a second `recover` after `node remove`, a purge that fails once on a condition or beside a large map, and the `denied`
+record of an early Head, which was in fact denied. Health `ok` beside lost staged tiles is a stated limit: reads fail, and `unreadable` lists them.

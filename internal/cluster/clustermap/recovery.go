@@ -30,6 +30,8 @@ type Recovery struct {
 	IsFromCheckpoint bool `json:"is_from_checkpoint,omitempty"`
 	// IsReported means that the operator has had the report of what may be lost.
 	IsReported bool `json:"is_reported,omitempty"`
+	// ReportedAt is when IsReported was set. It needs Level3.
+	ReportedAt time.Time `json:"reported_at,omitzero"`
 }
 
 // IsRecoveryReported is false if leaderTerm follows a forced recovery of shard that has not been reported.

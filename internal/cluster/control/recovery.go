@@ -69,6 +69,9 @@ func planRecovery(current *state, change *RecoveryChange) (*delta, error) {
 		switch generation := record.Recovery.Generation; {
 		case group.Recovery.IsReported && group.Recovery.Generation == generation:
 			record.Recovery.IsReported = true
+			if current.HasLevel(clustermap.Level3) {
+				record.Recovery.ReportedAt = group.Recovery.ReportedAt
+			}
 		case !group.Recovery.IsReported && group.Recovery.Generation > generation:
 			record.Nodes, record.BootstrapNodes, record.Recovery = group.Nodes, group.BootstrapNodes, group.Recovery
 		default:

@@ -161,7 +161,11 @@ func (c *Command) reportLosses(ctx context.Context, coordinator string, done *Pl
 	if _, err := io.WriteString(c.Output, formatResult(done, recovered)); err != nil {
 		return err
 	}
-	if err := c.PrintUnreadable(ctx, false); err != nil {
+	uploads, err := c.printUnreadable(ctx, false)
+	if err == nil {
+		err = c.abortLostUploads(ctx, coordinator, uploads)
+	}
+	if err != nil {
 		// Shards that are not recovered, or nodes that still read their capacity disks, delay only this list.
 		if _, err := fmt.Fprintf(c.Output, "Run `stripeseal unreadable` later, because %v\n", err); err != nil {
 			return err
@@ -171,6 +175,6 @@ func (c *Command) reportLosses(ctx context.Context, coordinator string, done *Pl
 		// A shard that is not recovered may use segments that the recovered ones take for dead. The run that recovers it reports them again.
 		recovered = slices.DeleteFunc(recovered, func(record clustermap.Shard) bool { return !isControl(record.ID) })
 	}
-	_, err := rpc.CallJSON[struct{}](ctx, c.Transport, coordinator, rpc.MethodMarkLossReported, executionTimeout, recovered)
+	_, err = rpc.CallJSON[struct{}](ctx, c.Transport, coordinator, rpc.MethodMarkLossReported, executionTimeout, recovered)
 	return err
 }

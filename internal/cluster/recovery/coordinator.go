@@ -48,6 +48,8 @@ type Config struct {
 	SetAsideStates SetAsideStates
 	Transport      rpc.Transport
 	Objects        *object.Collector
+	// GetTime returns the time that audit records get.
+	GetTime func() time.Time
 	// CreateBucket is that of a client with all permissions.
 	CreateBucket func(ctx context.Context, name string) error
 	// SweepUploads frees the pieces that no object refers to, by clocks that are read after startedAt.
@@ -84,6 +86,7 @@ func Serve(config Config) {
 		return plan, err
 	})
 	handleAdmin(s, rpc.MethodExecuteRecovery, s.executeRecovery)
+	handleAdmin(s, rpc.MethodAbortLostUpload, s.handleAbort)
 	handleAdmin(s, rpc.MethodMarkLossReported, s.markReported)
 	handleAdmin(s, rpc.MethodProbeCoordinator, func(string, struct{}) (struct{}, error) { return struct{}{}, nil })
 }
@@ -93,7 +96,7 @@ func acquireLock(lock *sched.Semaphore) { lock.Acquire(context.Background(), 1, 
 func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(accessKey string, request In) (Out, error)) {
 	rpc.HandleJSONFrom(s.ClientServer, method, func(sender rpc.Sender, request In) (response Out, err error) {
 		defer func() {
-			if method == rpc.MethodExecuteRecovery || errors.Is(err, control.ErrNotAdmin) {
+			if method == rpc.MethodExecuteRecovery || method == rpc.MethodAbortLostUpload || errors.Is(err, control.ErrNotAdmin) {
 				event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionRecover, Outcome: control.ClassifyAct(err)}
 				s.Audit.AddAct(event, request)
 			}
@@ -369,7 +372,7 @@ func (s *Service) markReported(_ string, groups []clustermap.Shard) (struct{}, e
 		auditlog.AddRecoveryGap(s.Audit, s.Agent.GetMap(), groups)
 	}
 	for index := range groups {
-		groups[index].Recovery.IsReported = true
+		groups[index].Recovery.IsReported, groups[index].Recovery.ReportedAt = true, s.GetTime().UTC()
 	}
 	return struct{}{}, s.Agent.CommitRecovery(control.RecoveryChange{Groups: groups})
 }

@@ -119,6 +119,7 @@ func formatPlan(plan *Plan) string {
 			records = append(records, clustermap.Shard{ID: group.Shard, Recovery: group.Recovery})
 		}
 		writeLosses(&text, records)
+		text.WriteString("Open uploads are aborted if no disk has their parts.\n")
 	}
 	if slices.ContainsFunc(plan.listShards(), isControl) {
 		text.WriteString("The set-aside state of empty nodes is searched once it runs, and may give the shards newer copies.\n")

@@ -181,6 +181,11 @@ func (c *Command) visitShard(ctx context.Context, group *clustermap.Shard, visit
 
 // PrintUnreadable prints the slides that have unreadable tiles, or each such tile if listsTiles, and then the open uploads.
 func (c *Command) PrintUnreadable(ctx context.Context, listsTiles bool) error {
+	_, err := c.printUnreadable(ctx, listsTiles)
+	return err
+}
+
+func (c *Command) printUnreadable(ctx context.Context, listsTiles bool) (uploads []upload, _ error) {
 	type slide struct{ bucket, prefix string }
 	tileCounts := map[slide]int{}
 	var writeErr error
@@ -191,7 +196,7 @@ func (c *Command) PrintUnreadable(ctx context.Context, listsTiles bool) error {
 			_, writeErr = fmt.Fprintf(c.Output, "%s\t%q\n", bucket, key)
 		}
 	}, func(open upload) {
-		uploadLines = append(uploadLines, formatOpenUpload(open))
+		uploads, uploadLines = append(uploads, open), append(uploadLines, formatOpenUpload(open))
 	})
 	table := tabwriter.NewWriter(c.Output, 0, 0, 2, ' ', 0)
 	switch {
@@ -210,7 +215,7 @@ func (c *Command) PrintUnreadable(ctx context.Context, listsTiles bool) error {
 	flushErr := table.Flush()
 	slices.Sort(uploadLines)
 	_, uploadErr := io.WriteString(c.Output, strings.Join(uploadLines, ""))
-	return errors.Join(listErr, writeErr, flushErr, uploadErr)
+	return uploads, errors.Join(listErr, writeErr, flushErr, uploadErr)
 }
 
 func formatOpenUpload(open upload) string {

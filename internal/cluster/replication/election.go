@@ -45,6 +45,8 @@ type stateReport struct {
 type electionState struct {
 	startTick  int64
 	isVerified bool
+	// isFromCopy means that the replica was loaded from a copied journal.
+	isFromCopy bool
 	reports    []stateReport
 	// claimant is the sender of the last claim before the verification.
 	claimant replicaID
@@ -133,6 +135,9 @@ func (r *replica) checkVerification(tick int64) {
 		return m.id != r.key.id && !m.isLearner() && !e.hasReport(m.id)
 	})
 	isSufficient := len(e.reports) >= clustermap.VoterCount/2 || e.hasReport(e.claimant)
+	if e.isFromCopy {
+		isSufficient = len(e.reports) >= clustermap.QuorumSize
+	}
 	if r.node == nil || !isComplete && (!isSufficient || tick-e.startTick < verificationGraceTicks) {
 		return
 	}

@@ -119,6 +119,7 @@ func (h *Host) runTicker() {
 		current := h.config.Maps.GetMap()
 		if current != knownMap {
 			knownMap = current
+			h.startIdentityRecord(current)
 			for _, p := range h.peers.list() {
 				p.updateAddress(current)
 			}

@@ -93,6 +93,8 @@ type Host struct {
 	declineLeadershipTick atomic.Int64
 	// slowSSDTick is the tick until which all leaders on this node count the SSD as slow.
 	slowSSDTick atomic.Int64
+	// unrecordedIdentity belongs to the ticker. It is the journal's identity until its record is started, or empty.
+	unrecordedIdentity string
 	// readStalls belongs to the ticker.
 	readStalls device.ReadStallDetector
 	// isSuspended is set by SetSuspended.
@@ -208,7 +210,7 @@ func (h *Host) recoverState() error {
 		}
 	}
 	h.refreshUsage()
-	return nil
+	return h.checkJournalIdentity()
 }
 
 // Bootstrap durably creates this node's replicas of a new cluster, at applied index 1. It skips

@@ -15,7 +15,8 @@ type ReplicaSummary struct {
 	ID    uint64             `json:"id"`
 	// SetAside is the name of the set-aside state that has the replica, or empty.
 	SetAside string `json:"set_aside,omitempty"`
-	// HasState is false if the applied state is incomplete or damaged. CanVote is false before the first snapshot.
+	// HasState is false if the applied state is incomplete or damaged. CanVote is false before the first snapshot,
+	// and while a copied journal is not verified.
 	HasState  bool `json:"has_state,omitempty"`
 	CanVote   bool `json:"can_vote,omitempty"`
 	IsLeading bool `json:"is_leading,omitempty"`
@@ -110,7 +111,7 @@ func (h *Host) SurveyReplicas(inspector StateInspector) (summaries []ReplicaSumm
 				return
 			}
 			summary := summarizeReplica(new(r.getDescriptor()), r.log.getLastID())
-			summary.CanVote = r.node != nil
+			summary.CanVote = r.node != nil && (r.election.isVerified || !r.election.isFromCopy)
 			if r.upToDateTime != 0 {
 				summary.Age = new(h.scheduler.Now() - r.upToDateTime)
 			}

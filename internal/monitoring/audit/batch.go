@@ -75,6 +75,10 @@ type storedBatch struct {
 }
 
 func decodeStoredBatch(data []byte) (storedBatch, error) {
+	data, err := decompressBatch(data)
+	if err != nil {
+		return storedBatch{}, err
+	}
 	reader := wire.NewReader(data)
 	if reader.Byte() != batchVersion {
 		return storedBatch{}, errors.New("the batch of audit records has an unsupported version")

@@ -88,5 +88,8 @@ func RedactBatch(
 	if !isChanged {
 		return nil, nil
 	}
+	if isCompressed(data) {
+		return CompressBatch(encoder.data), nil
+	}
 	return encoder.data, nil
 }

@@ -3,7 +3,6 @@ package auditlog
 import (
 	"encoding/json"
 	"maps"
-	"slices"
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -15,20 +14,6 @@ const (
 	lostBatchReason      = "a forced recovery could not restore a batch of the node's records"
 	discardedBatchReason = "an administrator has discarded an unreadable batch of the node's records"
 )
-
-// recoveryReason identifies the stored gap of a forced recovery, so it must not change.
-const recoveryReason = "a forced recovery may have lost records of any node"
-
-// AddRecoveryGap records that a forced recovery of groups may have lost records of any node, stored ones too.
-func AddRecoveryGap(recorder *audit.Recorder, current *clustermap.Map, groups []clustermap.Shard) {
-	earliest := slices.MinFunc(groups, func(a, b clustermap.Shard) int { return a.Recovery.IntactUntil.Compare(b.Recovery.IntactUntil) })
-	detail := map[string]any{"reason": recoveryReason}
-	if intactUntil := earliest.Recovery.IntactUntil; !intactUntil.IsZero() {
-		// A batch has the records of one interval, and is stored after its end.
-		detail["since"] = intactUntil.Add(-2 * audit.GetInterval(current)).UTC()
-	}
-	recorder.AddAct(gapEvent, detail)
-}
 
 // cutTimes is, for each node, the time of its last stored batch of accesses. The node has stored all earlier records.
 type cutTimes map[clustermap.NodeID]time.Time

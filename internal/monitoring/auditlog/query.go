@@ -120,7 +120,11 @@ func decodeResult(batch client.Result) ([]audit.Record, error) {
 func Query(ctx context.Context, connection *client.Client, filter Filter, visit func(*audit.Record) error) error {
 	var firstFailure error
 	failureCount := 0
-	gaps := newGapDater(filter.Since)
+	current, err := connection.FetchMap(ctx)
+	if err != nil {
+		return err
+	}
+	gaps, recoveries := newGapDater(filter.Since), listRecoveries(current, filter.Since)
 	// Any later batch of acts can have a gap that extends into the period.
 	needsBatch := func(key string) (bool, error) {
 		parsed, err := parseKey(key)
@@ -131,7 +135,7 @@ func Query(ctx context.Context, connection *client.Client, filter Filter, visit 
 		return parsed.kind == kindActs || filter.needsBatch(parsed), nil
 	}
 	// A batch can be cut long after its first event, so no key ends the listing.
-	err := readChunks(ctx, connection, client.ListOptions{StartAfter: formatKeyTime(filter.Since)}, needsBatch, func(batches []client.Result) error {
+	err = readChunks(ctx, connection, client.ListOptions{StartAfter: formatKeyTime(filter.Since)}, needsBatch, func(batches []client.Result) error {
 		var selected []audit.Record
 		for _, batch := range batches {
 			records, err := decodeResult(batch)
@@ -139,6 +143,7 @@ func Query(ctx context.Context, connection *client.Client, filter Filter, visit 
 				failureCount++
 				firstFailure = cmp.Or(firstFailure, fmt.Errorf("%s: %w", batch.Info.Key, err))
 			}
+			recoveries.removeRecorded(records)
 			gaps.extendGaps(batch.Info.Key, records)
 			selected = append(selected, slices.DeleteFunc(records, func(record audit.Record) bool { return !filter.Matches(&record) })...)
 		}
@@ -150,6 +155,9 @@ func Query(ctx context.Context, connection *client.Client, filter Filter, visit 
 		}
 		return ctx.Err()
 	})
+	if err == nil {
+		err = recoveries.visitGap(filter, gaps.start, visit)
+	}
 	if err == nil && failureCount > 0 {
 		return fmt.Errorf("the result lacks %d batches of the audit log that cannot be read, such as %w", failureCount, firstFailure)
 	}

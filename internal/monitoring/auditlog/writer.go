@@ -111,6 +111,9 @@ func (w *Writer) cutRecords(sizeLimit int, kinds ...batchKind) (last *queuedBatc
 		records := cut()
 		now, wallTime := w.Scheduler.Now(), w.GetTime()
 		for _, batch := range records.Encode(w.NodeID, now, wallTime, w.Client.GetMaxTileSize()/batchSizeDivisor) {
+			if w.GetMap().HasLevel(clustermap.Level3) {
+				batch.Data = audit.CompressBatch(batch.Data)
+			}
 			w.enqueue(&queuedBatch{key: formatKey(wallTime, batch.FirstAt, kind, w.NodeID, w.Scheduler.Random()), data: batch.Data})
 		}
 	}

@@ -270,6 +270,8 @@ func (o *PrefixDeleteOperation) apply(*applyContext) WriteResult { return WriteR
 // DetachStagedData copies the puts that have no placement, which the payload cache will retain.
 func (o *WriteOperation) DetachStagedData() {
 	for index := range o.Mutations {
+		// The audit log reads the attributes after the request's body has been recycled.
+		o.Mutations[index].Info.Attributes = slices.Clone(o.Mutations[index].Info.Attributes)
 		if o.GetPlacement(index).SegmentNumber == 0 {
 			o.Mutations[index].Data = slices.Clone(o.Mutations[index].Data)
 		}

@@ -42,6 +42,7 @@ type backendFile interface {
 	findData(offset int64) (int64, error)
 	getFileSystemSpace() (Space, error)
 	getSize() int64
+	getIdentity() (string, error)
 	isBlockDevice() bool
 	close() error
 }

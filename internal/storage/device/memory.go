@@ -28,6 +28,8 @@ type MemoryDisk struct {
 type memoryContent struct {
 	size          int64
 	isBlockDevice bool
+	// copyNumber counts the calls of CopyFiles that have led to this file.
+	copyNumber int
 	// isUnreadable makes reads fail with EIO.
 	isUnreadable bool
 	// badSectors has the blocks whose reads fail with EIO. A write or a discard replaces the block.
@@ -123,6 +125,7 @@ func (d *MemoryDisk) Clone() *MemoryDisk {
 	clone.setCounters(d.GetCounters())
 	for name, content := range d.files {
 		clone.files[name] = &memoryContent{size: content.size, isBlockDevice: content.isBlockDevice, blocks: maps.Clone(content.blocks), unsynced: slices.Clone(content.unsynced)}
+		clone.files[name].copyNumber = content.copyNumber
 	}
 	return clone
 }

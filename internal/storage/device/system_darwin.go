@@ -1,6 +1,7 @@
 package device
 
 import (
+	"fmt"
 	"os"
 	"syscall"
 	"time"
@@ -37,3 +38,9 @@ func punchHole(file *os.File, offset, length int64) error {
 func sleepPrecisely(duration time.Duration) { time.Sleep(duration) }
 
 func getFragmentSize(stats *unix.Statfs_t) uint64 { return uint64(stats.Bsize) }
+
+func (f *directFile) getIdentity() (string, error) {
+	var info unix.Stat_t
+	err := unix.Fstat(int(f.direct.Fd()), &info)
+	return fmt.Sprint(info.Ino, info.Btim.Sec, info.Btim.Nsec), err
+}

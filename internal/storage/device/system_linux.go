@@ -2,6 +2,7 @@ package device
 
 import (
 	"errors"
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -39,3 +40,9 @@ func punchHole(file *os.File, offset, length int64) error {
 
 // getFragmentSize returns the unit of the block counts of stats. Bsize is only the preferred size of a transfer.
 func getFragmentSize(stats *unix.Statfs_t) uint64 { return uint64(stats.Frsize) }
+
+func (f *directFile) getIdentity() (string, error) {
+	var info unix.Statx_t
+	err := unix.Statx(int(f.direct.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &info)
+	return fmt.Sprint(info.Ino, info.Btime.Sec, info.Btime.Nsec), err
+}

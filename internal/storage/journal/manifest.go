@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"errors"
 	"fmt"
 
 	"stripeseal/internal/base/wire"
@@ -72,4 +73,14 @@ func readManifest(file device.File) (manifest, error) {
 		return manifest{}, readErr
 	}
 	return manifest{}, fmt.Errorf("%w: %s has no intact copy", ErrCorrupt, manifestName)
+}
+
+// GetIdentity returns the device.GetFileIdentity of the only file that a journal never replaces.
+func GetIdentity(disk device.Disk) (string, error) {
+	file, err := disk.Open(manifestName)
+	if err != nil {
+		return "", err
+	}
+	identity, err := device.GetFileIdentity(file)
+	return identity, errors.Join(err, file.Close())
 }

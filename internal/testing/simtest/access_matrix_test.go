@@ -89,7 +89,8 @@ func listMethodRules() []methodRule {
 		{173 | rpc.Public, nil, "admin", clusterScope},                                                   // methodPlan
 		{174 | rpc.Public, nil, "admin", clusterScope},                                                   // rpc.MethodExecuteRecovery
 		{175 | rpc.Public, nil, "admin", clusterScope},                                                   // methodMarkReported
-		{176 | rpc.Public, nil, "admin", anyScope},                                                       // methodListUnreadable, which lists only the scope
+		{rpc.MethodAbortLostUpload, nil, "admin", clusterScope},
+		{176 | rpc.Public, nil, "admin", anyScope}, // methodListUnreadable, which lists only the scope
 		{rpc.MethodProbeCoordinator, nil, "admin", clusterScope},
 	}
 }

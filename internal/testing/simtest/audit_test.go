@@ -59,7 +59,7 @@ func (r *trial) sealAuditRecords(key string) {
 	for round := range 40 {
 		keys := []string{key}
 		for range 200 {
-			keys = append(keys, fmt.Sprintf("%x/%0150x/1", round, r.random.Uint64()))
+			keys = append(keys, fmt.Sprintf("%x/%s/1", round, getRandomName(r.random.Int(), 150)))
 		}
 		r.observer.client.HeadBatch(background, simcluster.Bucket, keys)
 		r.Sleep(10 * time.Second)
@@ -135,8 +135,14 @@ func TestAuditLogSurvivesTwoMachinesAndExpires(t *testing.T) {
 
 func TestPurgeErasesNamesFromTheAuditLogAndKeepsItsRecords(t *testing.T) {
 	t.Parallel()
+	// Only at level 2 can a search of the disks find the names in large batches, which are not compressed there.
+	checkPurgeOfAuditedNames(t, clustermap.Level2)
+	checkPurgeOfAuditedNames(t, clustermap.Level3)
+}
+
+func checkPurgeOfAuditedNames(t *testing.T, level clustermap.Level) {
 	const deadName, liveName = "study/Zq7xK2mV9wRt/slide", "study/bN4hJ8cY1pLd/slide"
-	runTrial(t, simcluster.Options{NodeCount: 6, ShardCount: 3, Configure: enableAudit}, func(r *trial) {
+	runTrial(t, simcluster.Options{NodeCount: 6, ShardCount: 3, Configure: enableAudit, Settings: clustermap.Settings{Level: level}}, func(r *trial) {
 		hasName := func(name string) bool {
 			for _, machine := range r.Machines {
 				for _, disk := range machine.GetDisks() {
@@ -161,9 +167,16 @@ func TestPurgeErasesNamesFromTheAuditLogAndKeepsItsRecords(t *testing.T) {
 		result, err := r.observer.client.Purge(background, simcluster.Bucket, "study/")
 		r.Require(err)
 		r.Sleep(20 * time.Second)
-		if len(result.PendingNodes) > 0 || !result.Receipt.IsLogged || result.Receipt.SegmentCount == 0 || hasName(deadName) || !hasName(liveName) {
+		if len(result.PendingNodes) > 0 || !result.Receipt.IsLogged || result.Receipt.SegmentCount == 0 || hasName(deadName) ||
+			level == clustermap.Level2 && !hasName(liveName) {
 			r.Fatalf("after the purge %+v, the disks have the deleted name: %v, and the live one: %v", result, hasName(deadName), hasName(liveName))
 		}
+		r.Require(auditlog.Query(background, r.observer.client, auditlog.Filter{}, func(record *audit.Record) error {
+			if strings.Contains(record.Slide, deadName[6:18]) {
+				return fmt.Errorf("after the purge, a record has the slide %q", record.Slide)
+			}
+			return nil
+		}))
 		for slide, expected := range map[string]int64{"study": 6, "study/Zq7xK2mV9wRt": 4, deadName: 4, deadName + ".dzi": 4, deadName + "_files/1/0.jpeg": 4, "study/Zq7x": 0, liveName: 2} {
 			r.checkAuditedWrites(slide, expected)
 		}
@@ -219,15 +232,7 @@ func TestLossOfEverySSDLeavesAGapInTheAuditLog(t *testing.T) {
 		s.Sleep(10 * time.Minute)
 		s.requireRecovery(true, "Recovered groups: 4")
 		s.Sleep(time.Minute)
-		gapCount := 0
-		filter := auditlog.Filter{Since: lossTime.Add(-time.Second), Until: lossTime}
-		s.Require(auditlog.Query(background, s.client, filter, func(record *audit.Record) error {
-			if record.Action == audit.ActionGap && strings.Contains(record.Detail, "records of any node") {
-				gapCount++
-			}
-			return nil
-		}))
-		if gapCount != 1 {
+		if gapCount := s.countRecoveryGaps(auditlog.Filter{Since: lossTime.Add(-time.Second), Until: lossTime}); gapCount != 1 {
 			s.Fatalf("a query of the second before the loss has %d gaps of the recovery, expected 1", gapCount)
 		}
 	})

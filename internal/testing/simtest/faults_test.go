@@ -81,7 +81,7 @@ type diskCopy struct {
 }
 
 func (r *trial) copyDisks(machine *simcluster.Machine) diskCopy {
-	copied := diskCopy{ssd: machine.SSD.Clone(), store: machine.Store.Clone()}
+	copied := diskCopy{ssd: choose(r.random, machine.SSD.Clone, machine.SSD.CopyFiles)(), store: machine.Store.Clone()}
 	copied.ssd.Crash(r.random)
 	copied.store.Crash(r.random)
 	for index, disk := range machine.CapacityDisks {

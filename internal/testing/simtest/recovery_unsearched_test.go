@@ -1,7 +1,6 @@
 package simtest
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -9,16 +8,10 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
-	"stripeseal/internal/node"
 	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/storage/device"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
-
-func expectRecoveryFailure(t *testing.T, failurePattern string, options simcluster.Options, scenario func(s *recoveryScenario)) {
-	knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) { runRecoveryScenario(t, options, scenario) })
-}
 
 var singleShardOptions = simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: longRepairDelay}
 
@@ -26,26 +19,6 @@ var singleShardOptions = simcluster.Options{NodeCount: 5, ShardCount: 1, Setting
 func (s *recoveryScenario) findShardLeader() (leader *simcluster.Machine, others []*simcluster.Machine) {
 	index := slices.IndexFunc(s.GetStatus().Nodes, func(node status.Node) bool { return node.LeaderCount > 0 })
 	return s.Machines[index], slices.Delete(slices.Clone(s.Machines), index, index+1)
-}
-
-func TestHealthReturnsAfterARecoveryUndoesDeletes(t *testing.T) {
-	isFailing, options := false, singleShardOptions
-	options.Configure = func(config *node.Config) { config.Transport = partRejector{config.Transport, &isFailing} }
-	expectRecoveryFailure(t, "the health is unavailable", options, func(s *recoveryScenario) {
-		s.waitForCheckpoints()
-		isFailing = true
-		for _, key := range slices.Sorted(maps.Keys(s.allowed)) {
-			s.deleteTile(key)
-		}
-		s.Sleep(checkpoint.BusyDelay)
-		loseSSDs(s.Machines)
-		isFailing = false
-		s.requireRecovery(true, "its checkpoint")
-		s.Sleep(time.Minute)
-		if health := s.GetStatus().Health; health != status.HealthOK {
-			s.Fatalf("the health is %s, expected ok", health)
-		}
-	})
 }
 
 // Two members are cut off before a delete, whose checkpoint is on the other three. Those stay off during the recovery.

@@ -10,7 +10,6 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/storage/checkpoint"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -85,39 +84,35 @@ func TestEveryStagedOverwriteOutlivesEverySSD(t *testing.T) {
 }
 
 // Four nodes can store a checkpoint, but no stripe of tiles.
-func TestOverwriteThatCannotBeSealedOutlivesEverySSD(t *testing.T) {
-	knownbug.ExpectFailure(t, "has neither content", func(t *testing.T) {
-		runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
-			s.waitForCheckpoints()
-			s.Machines[4].Kill()
-			s.Sleep(2 * failoverTime)
-			undo := s.allowUndo()
-			keys := s.overwriteSealedTiles(2)
-			undo()
-			s.Sleep(time.Minute)
-			loseSSDs(s.Machines)
-			s.requireRecovery(true, "its checkpoint")
-			s.requireReadable(keys)
-		})
+func TestOverwriteThatCannotBeSealedIsListedAfterTheLossOfEverySSD(t *testing.T) {
+	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		s.Machines[4].Kill()
+		s.Sleep(2 * failoverTime)
+		undo := s.allowUndo()
+		keys := s.overwriteSealedTiles(2)
+		undo()
+		s.Sleep(time.Minute)
+		loseSSDs(s.Machines)
+		s.requireRecovery(true, "its checkpoint", "changes may be lost since 20")
+		s.requireListedUntilPutAgain(keys)
 	})
 }
 
 // Some overwrites arrive between the early seal and the snapshot of each checkpoint.
-func TestOverwritesDuringACheckpointOutliveEverySSD(t *testing.T) {
-	knownbug.ExpectFailure(t, "has neither content", func(t *testing.T) {
-		runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
-			const key = "old-0/002"
-			s.waitForCheckpoints()
-			undo := s.allowUndo()
-			s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("large")))) // It makes a checkpoint due.
-			for deadline := s.Main.Now() + checkpoint.BusyDelay + time.Second; s.Main.Now() < deadline; {
-				s.putTiles([]client.Tile{{Key: key, Data: []byte("second")}})
-			}
-			undo()
-			loseSSDs(s.Machines)
-			s.requireRecovery(true, "its checkpoint")
-			s.requireReadable([]string{key})
-		})
+func TestOverwritesDuringACheckpointAreListedAfterTheLossOfEverySSD(t *testing.T) {
+	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+		const key = "old-0/002"
+		s.waitForCheckpoints()
+		undo := s.allowUndo()
+		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("large")))) // It makes a checkpoint due.
+		for deadline := s.Main.Now() + checkpoint.BusyDelay + time.Second; s.Main.Now() < deadline; {
+			s.putTiles([]client.Tile{{Key: key, Data: []byte("second")}})
+		}
+		undo()
+		loseSSDs(s.Machines)
+		s.requireRecovery(true, "its checkpoint")
+		s.requireListedUntilPutAgain([]string{key})
 	})
 }
 

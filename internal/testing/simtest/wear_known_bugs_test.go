@@ -119,7 +119,7 @@ func TestAuditRecordsStayWithinTheAmplificationLimit(t *testing.T) {
 func TestAuditRecordsOfReadsStayWithinTheAmplificationLimit(t *testing.T) {
 	expectExcessAmplification(t, simcluster.Options{Configure: enableAudit}, nil, func(r *trial) {
 		tiles := putTilesNamed(r.Cluster, r.observer.client, 100, 6000, func(index int) string { return getRandomName(index, 128) + "/frame" })
-		for range 20 {
+		for range 40 {
 			for _, stored := range tiles {
 				r.Require(getError(r.observer.client.Head(background, simcluster.Bucket, stored.Key)))
 			}

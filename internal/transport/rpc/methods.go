@@ -137,6 +137,7 @@ const (
 	MethodReadUnlocatedChunk = 178 | Bulk   // chunk ID -> its verified data, even before a node joins
 	MethodProbeCoordinator   = 179 | Public // nothing -> nothing
 	MethodExportSetAsideMaps = Method(180)  // nothing -> the results of control.ExportCachedMap
+	MethodAbortLostUpload    = 185 | Public // upload -> nothing
 )
 
 // Package health: 300 to 309.

@@ -1,4 +1,4 @@
-# The audit log takes tiny tiles past 2.0x (F24, open)
+# The audit log takes tiny tiles past 2.0x
 
 - **Found by:** the stress tester, a model.
 - **Shows as:** 2.15x on five nodes, for 200-byte tiles in one directory each.
@@ -21,3 +21,8 @@ a log that names each slide stores at least the entropy of the names, and beside
 Audit bytes also earn credit in the shard's ledger, which is replicated state and needs a level 3 to change.
 
 **Stripes of their own** for the records ([a fix for dead space](audit-records-keep-dead-space.md)) change nothing here: 2.156x before, and 2.164x after.
+
+## Compression at level 3
+
+Batches of 2 KiB or more are now stored with DEFLATE. On five processes, the load above then wrote 1.953x of the sealed bytes (one run, RAM-backed). Its names have 38 random digits, which is about 16 bytes.
+On a model of one batch, zlib kept 49% at level 1, 47% at level 9 and 53% with Huffman codes alone. Longer random names, and the records of reads, still exceed 2.0x, so both tests remain.

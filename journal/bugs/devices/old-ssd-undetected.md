@@ -37,3 +37,9 @@ start. They have the same bytes and get the same messages in both runs. Run A ha
 `TestOldCopyOfAWholeMachineIsDetectedWithoutThePeersThatHeardFromIt` is expected to fail.
 
 More witnesses in larger clusters need no code: a position goes to the members of all groups of a node, which on the ring are up to eight peers.
+
+## Copies by file
+
+The proof assumes equal bytes, but `cp` and `tar` also change a file's inode and birth time. A node records those of its journal's manifest. If they differ at a start, its replicas need three reports
+in place of two, so one is from a voter that has seen any commit. Snapshots, `dd` and overwrites in place keep both, and stay a limit.
+`TestOldFileCopyOfAMachineWaitsForAPeerThatHeardFromIt` covers it. The record was first named `journal-identity`, which every release takes for a damaged extent.
