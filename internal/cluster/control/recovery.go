@@ -12,9 +12,9 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// A forced recovery first records its groups and fences their absent members in the map. If the control
+// A forced recovery first records its groups and revokes their absent members in the map. If the control
 // group itself has no quorum, the newest map that any node has becomes the first of a new generation.
-// Its Control.Founders then create an empty group, whose first leader commits that map, as in a new cluster.
+// Its Control.BootstrapNodes then create an empty group, whose first leader commits that map, as in a new cluster.
 
 // RevokedIncarnation replaces the incarnation of a revoked node until it joins as an empty one. No SSD has it.
 const RevokedIncarnation = 2

@@ -1,4 +1,5 @@
-// Package knownbug marks the test of an open bug as expected to fail. The README lists these bugs under "Known issues".
+// Package knownbug marks the test of an open bug as expected to fail. docs/known-issues.md and docs/limits.md
+// list these bugs.
 package knownbug
 
 import (
