@@ -20,8 +20,8 @@ import (
 const (
 	// summarizedOffset is the offset of the only record of a summarized generation.
 	summarizedOffset = math.MaxUint32
-	// maxRecordSize bounds the part of a generation in one record.
-	maxRecordSize = 256 << 10
+	// fullRecordSize is the size from which a record takes no further write.
+	fullRecordSize = 256 << 10
 )
 
 // summaryID identifies the record of the summary. It is the last in key order, and completes a history.
@@ -75,11 +75,29 @@ func (g *generation) appendRecords(records []Record, offset int) []Record {
 		}
 		return append(records, Record{g.id, summarizedOffset, value})
 	}
-	for part := range slices.Chunk(g.encoded[offset:], maxRecordSize) {
+	for offset < len(g.encoded) {
+		part := selectRecordWrites(g.encoded[offset:])
 		records = append(records, Record{g.id, uint32(offset), slices.Concat([]byte{codec.RecordVersion1}, part)})
 		offset += len(part)
 	}
 	return records
+}
+
+// selectRecordWrites returns the prefix of encoded that belongs in one record. It ends with a whole write, because a
+// child can load its history between the imports of any two records.
+func selectRecordWrites(encoded []byte) []byte {
+	if len(encoded) <= fullRecordSize {
+		return encoded
+	}
+	var write Write
+	var results []KeyResult
+	for reader := wire.NewReader(encoded); reader.Len() > 0; {
+		results = write.readNext(reader, results[:0])
+		if size := len(encoded) - reader.Len(); size >= fullRecordSize {
+			return encoded[:size]
+		}
+	}
+	return encoded
 }
 
 func (s *summary) newRecord() Record {
