@@ -31,6 +31,10 @@ without storing it once that bound exceeds an eighth of the base and its share o
 - A quota that arrived after the last seal left no slot for a repair on a 4 MiB disk. For a repair, the fixed eightieth now counts as part of the quota.
 - A purge filled two replaced disks, and the shard that needed the repair had no chunk to move off them. Every shard now moves chunks off a node that is 98% full.
 - Splits after the last seal made 76 shards on 24 MiB. Their smallest checkpoints took the space of a repair. A full cluster now starts no split.
+- A purge failed because one shard had spent the space on its parts of shared segments, and the other could not follow. A refused shard now waits for all holders, and may then use
+  compaction's reserve. Only the last holder may use more, since a purge that grows would otherwise take the checkpoints' quota.
+  Still open: at 32 KiB chunks the padding of those parts grew 25.1 MB to 28.8 MB,
+  so a purge of 2% fails. Packing the parts of several segments into one stripe was not tried.
 
 ## Cost
 

@@ -58,7 +58,7 @@ type SharedCompactionRequest struct {
 	isEvacuation bool
 }
 
-// Decode reads what sharedCompactor.callShard wrote.
+// Decode reads what sendSharedRequest wrote.
 func (r *SharedCompactionRequest) Decode(reader *wire.Reader) {
 	r.ids.Decode(reader)
 	r.isEvacuation = reader.Bool()
@@ -198,21 +198,21 @@ func (s *sharedCompactor) serveRequest(request SharedCompactionRequest) (liveByt
 	}
 	s.runner.unlock()
 	for _, shard := range slices.Sorted(maps.Keys(indexesByShard)) {
-		if err := s.callShard(shard, request, indexesByShard[shard], counts); err != nil {
+		if err := s.sendSharedRequest(shard, request, indexesByShard[shard], counts); err != nil {
 			return nil, fmt.Errorf("compact shared segments in shard %d: %w", shard, err)
 		}
 	}
 	return counts, nil
 }
 
-// callShard sends the segments of request at indexes, and adds the response to counts.
-func (s *sharedCompactor) callShard(shard clustermap.ShardID, request SharedCompactionRequest, indexes []int, counts liveByteCounts) error {
+// sendSharedRequest sends the segments of request at indexes, and adds the response to counts.
+func (e *environment) sendSharedRequest(shard clustermap.ShardID, request SharedCompactionRequest, indexes []int, counts liveByteCounts) error {
 	ids := make(SegmentIDs, len(indexes))
 	for position, index := range indexes {
 		ids[position] = request.ids[index]
 	}
 	body := wire.AppendBool(codec.AppendSlice(nil, ids), request.isEvacuation)
-	reader, err := s.term.Router.Call(context.Background(), shard, rpc.MethodCompactShared, publicationTimeout, body)
+	reader, err := e.term.Router.Call(context.Background(), shard, rpc.MethodCompactShared, publicationTimeout, body)
 	if err != nil {
 		return err
 	}

@@ -25,8 +25,6 @@ const (
 	purgeRetention = time.Minute
 	// purgeFreeTimeout bounds the wait for the shards that refer to a segment.
 	purgeFreeTimeout = time.Minute
-	// purgeSpaceTimeout bounds the wait for the space to rewrite one segment.
-	purgeSpaceTimeout = 20 * time.Second
 )
 
 // Purger runs the purges of one term. A new leader starts a purge again when its sender asks.
@@ -184,15 +182,12 @@ func (p *Purger) purgeSegments(target purgeTarget, counts *protocol.PurgeCounts)
 	})
 	p.state.RUnlock()
 	var evacuated []chunkstore.SegmentID
+	freedCount := 0
 	for _, candidate := range candidates {
-		isEvacuated, err := p.purgeSegment(candidate, target, p.relocator)
-		// On full disks, each segment waits for the space of the previous ones. The rewrite of a shared segment frees
-		// nothing until the other shards follow, so it must not take the last reserve.
-		writer := &relocator{environment: p.environment, usesReserve: !candidate.IsShared()}
-		for deadline := p.term.Now() + purgeSpaceTimeout; errors.Is(err, chunkstore.ErrFull) && p.term.Now() < deadline; {
-			if err = errors.Join(p.waitForFree(slices.Clone(evacuated)), p.term.Sleep(jobRetryDelay)); err == nil {
-				isEvacuated, err = p.purgeSegment(candidate, target, writer)
-			}
+		isEvacuated, err := p.purgeSegment(candidate, target, p.relocator.rewriteSegments)
+		if errors.Is(err, chunkstore.ErrFull) {
+			isEvacuated, err = p.purgeSegmentOnFullDisks(candidate, target, evacuated[freedCount:])
+			freedCount = len(evacuated)
 		}
 		if err != nil {
 			return err
@@ -205,8 +200,10 @@ func (p *Purger) purgeSegments(target purgeTarget, counts *protocol.PurgeCounts)
 	return p.waitForFree(evacuated)
 }
 
+type segmentRewriter func(records []state.SegmentRecord, cause device.Cause) error
+
 // purgeSegment calls evacuateSegment with the lock of candidate.
-func (p *Purger) purgeSegment(candidate *state.Segment, target purgeTarget, writer *relocator) (bool, error) {
+func (p *Purger) purgeSegment(candidate *state.Segment, target purgeTarget, rewrite segmentRewriter) (bool, error) {
 	records, isShared := []state.SegmentRecord{candidate.SegmentRecord}, false
 	err := p.runner.waitUntil(func() bool {
 		if !p.locks.isIdle(candidate) {
@@ -221,7 +218,7 @@ func (p *Purger) purgeSegment(candidate *state.Segment, target purgeTarget, writ
 	if err != nil {
 		return false, err
 	}
-	isEvacuated, err := p.evacuateSegment(records[0], target, isShared, writer)
+	isEvacuated, err := p.evacuateSegment(records[0], target, isShared, rewrite)
 	p.runner.lock()
 	defer p.runner.unlock()
 	p.locks.unlockSegments(records)
@@ -247,7 +244,7 @@ func (p *Purger) waitForFree(ids []chunkstore.SegmentID) error {
 
 // evacuateSegment rewrites a reserved segment if it has a dead tile of target, and reports whether
 // it must be removed. Every holder of a shared segment does so if it has any tile of target.
-func (p *Purger) evacuateSegment(record state.SegmentRecord, target purgeTarget, isShared bool, writer *relocator) (bool, error) {
+func (p *Purger) evacuateSegment(record state.SegmentRecord, target purgeTarget, isShared bool, rewrite segmentRewriter) (bool, error) {
 	if p.relocator.getLiveBytes(record.Layout) == 0 && !isShared {
 		return true, nil
 	}
@@ -255,7 +252,7 @@ func (p *Purger) evacuateSegment(record state.SegmentRecord, target purgeTarget,
 	if err != nil || !isAffected {
 		return false, err
 	}
-	return true, writer.rewriteSegments([]state.SegmentRecord{record}, device.CausePurge)
+	return true, rewrite([]state.SegmentRecord{record}, device.CausePurge)
 }
 
 func (p *Purger) hasDeadMatch(layout *segment.Layout, target purgeTarget, isShared bool) (bool, error) {

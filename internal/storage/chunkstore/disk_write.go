@@ -44,7 +44,7 @@ func (d *capacityDisk) beginWrite(header Header, cause device.Cause, usesReserve
 	if !d.isServing() || d.isDraining || d.table.index.find(header.ID) != nil {
 		return nil, false
 	}
-	if isAdmitted := d.admits(header.ID.GetReserveCause(cause)) || usesReserve && d.table.admitsToReserve(header.Length, cause); !isAdmitted {
+	if isAdmitted := d.admits(cause) || usesReserve && d.table.admitsToReserve(header.Length, cause); !isAdmitted {
 		// Freed units can join clean ones to form a slot.
 		return nil, d.table.version == unitVersion && d.table.freedBlockCount > 0
 	}
@@ -60,18 +60,23 @@ func (d *capacityDisk) beginWrite(header Header, cause device.Cause, usesReserve
 
 // writeChunk stores buffer, which has space for the header before the data.
 func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause, usesReserve bool) error {
+	reserveCause := header.ID.GetReserveCause(cause)
+	if usesReserve && cause == device.CausePurge {
+		// A purge may write more than it frees, so it must leave the space for checkpoints.
+		reserveCause, usesReserve = device.CausePressure, false
+	}
 	checkSpace := func() error {
-		return d.checkFileSystemSpace(len(buffer), header.ID.GetReserveCause(cause), usesReserve)
+		return d.checkFileSystemSpace(len(buffer), reserveCause, usesReserve)
 	}
 	if err := d.checkWriteError(d.useFiles(checkSpace)); err != nil {
 		return err
 	}
 	d.formatLock.Acquire(context.Background(), 1, sched.Forever)
 	defer d.formatLock.Release(1)
-	write, canRetry := d.beginWrite(header, cause, usesReserve, false)
+	write, canRetry := d.beginWrite(header, reserveCause, usesReserve, false)
 	// After discardAll, no part of an earlier write of this chunk is left for a rebuild to confuse with a new one.
 	for attempt := 0; canRetry && attempt < maxDiscardAttemptCount && d.discardAll(false) == nil; attempt++ {
-		write, canRetry = d.beginWrite(header, cause, usesReserve, true)
+		write, canRetry = d.beginWrite(header, reserveCause, usesReserve, true)
 	}
 	if write == nil {
 		return ErrFull

@@ -83,7 +83,7 @@ func (d *capacityDisk) admits(cause device.Cause) bool {
 
 func (t *table) admits(cause device.Cause, quotaBlockCount int) bool {
 	level, totalCount := GetReserveLevel(cause), t.label.getBlockCount()
-	if level == ReserveHalf {
+	if cause == device.CauseRepair {
 		// Redundancy takes priority over a margin, so for a repair the fixed reserve of checkpoints is part of the quota.
 		quotaBlockCount = max(quotaBlockCount-totalCount/(reserveDivisor<<ReserveMost), 0)
 	}
