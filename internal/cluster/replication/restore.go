@@ -76,6 +76,12 @@ func (a *redundancyCheck) restorePayloads(references []PayloadRef, holdings [][]
 			fragmentSize += tag.getSize(reference.Size)
 		}
 	}
+	// A nearly full journal may have space for only some of the payloads.
+	if half := len(references) / 2; half > 0 && len(a.listCandidates(size)) < len(a.listCandidates(0)) {
+		a.restorePayloads(references[:half], holdings[:half])
+		a.restorePayloads(references[half:], holdings[half:])
+		return
+	}
 	// After the loss of a node, every shard that it had would otherwise restore all its staged tiles at once.
 	h.config.Governor.Wait(admission.Restore, int64(max(size, minRestoreSize, len(references)*minPayloadCost)))
 	h.restoreBytes.Acquire(context.Background(), int64(size), sched.Forever)

@@ -44,3 +44,23 @@ func checkRestoreIntoFullJournals(t *testing.T, lostCount int) {
 		r.readAll()
 	})
 }
+
+// Without a fifth voter, only whole payloads add a copy, and the journals' reserve holds less than one batch of them.
+func TestFullJournalsRestoreThePayloadsThatFit(t *testing.T) {
+	t.Parallel()
+	options := simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{RepairDelay: time.Second}}
+	options.Configure = func(config *node.Config) { config.JournalCapacity, config.JournalExtentSize = 4<<20, 32<<10 }
+	runTrial(t, options, func(r *trial) {
+		r.Machines[4].CapacityDisks[0].InjectHang(true)
+		var err error
+		for index := 0; err == nil; index++ {
+			err = r.observer.putTiles(background, r.newSlide(fmt.Sprint("filler-", index), 5)...)
+		}
+		restoredBytes := r.GetStatus().SSDBytesWritten["repair"]
+		r.Machines[4].Destroy()
+		r.WaitForStatus("restored payloads", time.Minute, func(current *status.Status) bool {
+			return current.SSDBytesWritten["repair"] > restoredBytes+512<<10
+		})
+		r.readAll()
+	})
+}
