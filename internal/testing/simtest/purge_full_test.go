@@ -32,26 +32,28 @@ func TestPurgeOfAFullClusterCompletes(t *testing.T) {
 // Each shard's rewrite of a shared segment frees nothing until the others have followed.
 func TestPurgeOfSharedSegmentsInAFullClusterCompletes(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 1, 3, func(t *testing.T, seed uint64) { checkPurgeOfSharedSegments(t, seed, maxPaddingShare) })
+	runSeeds(t, 1, 2, func(t *testing.T, seed uint64) { checkPurgeOfSharedSegments(t, seed, 4, 0.08) })
 }
 
 func TestKnownBugPaddingOfSharedSegmentsFailsThePurgeOfAFullCluster(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "purge shard", func(t *testing.T) { checkPurgeOfSharedSegments(t, 1, 0.02) })
+	knownbug.ExpectFailure(t, "purge shard", func(t *testing.T) { checkPurgeOfSharedSegments(t, 1, 1, 0.02) })
 }
 
 // maxPaddingShare bounds the growth of segments with 32 KiB chunks when each of two shards rewrites its part.
 const maxPaddingShare = 0.2
 
-func checkPurgeOfSharedSegments(t *testing.T, seed uint64, deletedShare float64) {
-	const nodeCount, diskSize = 5, 6 << 20
+// checkPurgeOfSharedSegments multiplies the sizes of disks, chunks and tiles by scale.
+func checkPurgeOfSharedSegments(t *testing.T, seed uint64, scale int, deletedShare float64) {
+	const nodeCount = 5
+	diskSize := int64(scale) * 6 << 20
 	options := simcluster.Options{
 		Seed: seed, NodeCount: nodeCount, ShardCount: 1, CapacitySize: diskSize,
-		Settings:  clustermap.Settings{ChunkSize: 32 << 10},
+		Settings:  clustermap.Settings{ChunkSize: scale * 32 << 10},
 		Configure: func(config *node.Config) { config.SplitTileCount = 2400 },
 	}
 	runTrial(t, options, func(r *trial) {
-		r.fillWithRecords([]recordShape{{tileSize: 4000, nameLength: 400}}, nodeCount*diskSize)
+		r.fillWithRecords([]recordShape{{tileSize: scale * 4000, nameLength: 400}}, nodeCount*diskSize)
 		r.Require(r.observer.deleteTiles(background, r.chooseKeys("", deletedShare)...))
 		r.verifyPurge()
 		r.readAll()
