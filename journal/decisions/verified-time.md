@@ -36,3 +36,5 @@ Only the last one was built, so the others have no measurements.
   is one condition in `planTimeSave`. It was left out to keep the rule that level 2 gets no new stored form.
 - For locked retention: without `--count-as-age`, not even an administrator who controls the time server can age a tile. A lock must refuse that flag.
 - A slew of three clocks changes `CLOCK_MONOTONIC` too. `CLOCK_MONOTONIC_RAW` was rejected on paper: 50 ppm of drift would date tiles up to 26 minutes ahead after a year.
+  The tester then showed tiles expiring 8.3% early under chrony's slew. The raw clock is now only a limit: the verified time follows `CLOCK_MONOTONIC` up to 500 ppm above it, so ordinary drift is still corrected.
+  A node must apply the limit to its answers too, since peers take the latest one. `TestCommonSlewExpiresNoTileEarly` is scripted and catches the planted bug; the random simulation slews only single clocks.

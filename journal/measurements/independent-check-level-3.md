@@ -19,7 +19,7 @@ Freeing a segment before its checkpoint was harder. Losing every SSD just after 
 | Write history | One node's clock stops and then runs 1.5 times as fast (4d659370) | A deleted tile returned in 1 of 100 seeds. The loss and the gain cancel within one sample interval. | | Narrowed by d2df61d6; the rest is documented. |
 | Write history | SDK retries of `CompleteMultipartUpload` on a contended key | 404 after a lost 200, for 4 calls in 270 s | | Fixed by d2df61d6 |
 | Verified time | Clocks that boot at the time of a 30-day shutdown, are corrected, and confirmed (49e94d9c) | A 7-day rule deleted 5 of 5 tiles that were 20 s old. | Right or reset clocks lose none. | Fixed by a29e2deb, and rechecked |
-| Verified time | All clocks slew at 8.3%, as chronyd does | Tiles expire early, without a warning. | At rate 1 they stay. | Documented, not fixed |
+| Verified time | All clocks slew at 8.3%, as chronyd does | Tiles expire early, without a warning. | At rate 1 they stay. | Fixed later, to 0.05% |
 | Node health | A wrong MTU between two halves of the cluster (16e781c5) | Health `ok` while 1,600 of 1,600 reads failed | Groups of 1, 3, 4 and 6 nodes lower it. | Fixed by 3f3f4c26, and rechecked |
 | Slide records | Seeds 1 to 300 (4d659370) | Seeds 174 and 290 had a missing record and diverging replicas. Their owner had already heard of both. | | Fixed by c2416187 |
 | Space | `TestRandomFullClusters`, seeds 1 to 100 (910bfbcb) | 5 purges were refused. | | Reported |

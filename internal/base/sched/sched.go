@@ -19,6 +19,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Forever is the timeout that never expires.
@@ -32,6 +34,8 @@ type Scheduler interface {
 	NewSignal() Signal
 	// Now returns monotonic time since an arbitrary origin.
 	Now() time.Duration
+	// RawNow is a monotonic time whose rate no time daemon adjusts. It costs a system call.
+	RawNow() time.Duration
 	// WallTime returns the calendar time, which can jump.
 	WallTime() time.Time
 	// Random returns a uniformly distributed value. It is not suitable for secrets.
@@ -60,6 +64,15 @@ func (Real) NewSignal() Signal { return make(channelSignal, 1) }
 
 // Now implements Scheduler.
 func (Real) Now() time.Duration { return time.Since(processStart) }
+
+// RawNow implements Scheduler.
+func (Real) RawNow() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now); err != nil {
+		panic("read CLOCK_MONOTONIC_RAW: " + err.Error())
+	}
+	return time.Duration(now.Nano())
+}
 
 // WallTime implements Scheduler.
 func (Real) WallTime() time.Time { return time.Now() }

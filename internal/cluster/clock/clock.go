@@ -168,11 +168,11 @@ func (c *Clock) publishEstimate(next *estimate, peers []verifiedSample) {
 	stored := newVerifiedOffset(c.config.Maps.GetMap().VerifiedTime, c.config.Scheduler.Now())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	own := c.verified.Load()
+	own := c.verified.Load().removeSlew(c.config.Scheduler)
 	if own != nil || len(peers) > 0 || stored == nil {
 		own = mergeVerifiedTimes(own, peers, next.bounds)
 	}
-	c.verified.Store(chooseLater(own, stored))
+	c.storeVerified(chooseLater(own, stored))
 	c.current.Store(next)
 	c.nextEstimate.Set()
 	c.nextEstimate = &sched.Event{}

@@ -36,7 +36,7 @@ func Serve(server rpc.Server, scheduler sched.Scheduler) *Server {
 	s := &Server{}
 	rpc.HandleJSON(server, rpc.MethodReadClock, func(string, struct{}) (clockResponse, error) {
 		response := clockResponse{UnixMicroseconds: scheduler.WallTime().UnixMicro()}
-		if verified := s.verified.Load(); verified != nil {
+		if verified := s.verified.Load().removeSlew(scheduler); verified != nil {
 			response.VerifiedMicroseconds, response.Epoch = (verified.offset + scheduler.Now()).Microseconds(), verified.epoch
 		}
 		return response, nil

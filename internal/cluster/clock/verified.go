@@ -18,6 +18,8 @@ const maxInitialWidth = time.Minute
 type verifiedOffset struct {
 	epoch  uint64
 	offset time.Duration
+	// storedAt and rawStoredAt are the scheduler's Now and RawNow in Clock.storeVerified.
+	storedAt, rawStoredAt time.Duration
 }
 
 // verifiedSample is the verified time of one peer.

@@ -75,5 +75,6 @@ func buildRecord(stored clustermap.VerifiedTime, epoch uint64, now time.Time, sk
 func (c *Clock) InstallEpoch(confirmed clustermap.VerifiedTime) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.verified.Store(chooseLater(c.verified.Load(), newVerifiedOffset(confirmed, c.config.Scheduler.Now())))
+	own := c.verified.Load().removeSlew(c.config.Scheduler)
+	c.storeVerified(chooseLater(own, newVerifiedOffset(confirmed, c.config.Scheduler.Now())))
 }

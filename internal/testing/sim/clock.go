@@ -10,6 +10,9 @@ type monotonicClock struct {
 	reading, setAt time.Duration
 	rate           float64
 	isStopped      bool
+	// slewShare is the part of the clock's advance that a time daemon causes. slewed is that part of reading.
+	slewShare float64
+	slewed    time.Duration
 }
 
 // Now implements sched.Scheduler. It is the World's time, unless a method of this file has changed the clock.
@@ -20,15 +23,27 @@ func (p *Process) Now() time.Duration {
 	return p.clock.reading + time.Duration(float64(p.world.now-p.clock.setAt)*p.clock.rate)
 }
 
+// RawNow implements sched.Scheduler.
+func (p *Process) RawNow() time.Duration {
+	return p.Now() - p.clock.slewed - time.Duration(float64(p.Now()-p.clock.reading)*p.clock.slewShare)
+}
+
 // SetUptime sets the monotonic clock. It must precede the first task of the process.
 func (p *Process) SetUptime(uptime time.Duration) {
+	p.clock.slewed = p.Now() - p.RawNow()
 	p.clock.reading, p.clock.setAt = uptime, p.world.now
 }
 
 // SetClockRate makes the monotonic clock advance rate times as fast as the World's time. rate is positive.
 func (p *Process) SetClockRate(rate float64) {
 	p.SetUptime(p.Now())
-	p.clock.rate = rate
+	p.clock.rate, p.clock.slewShare = rate, 0
+}
+
+// SlewClock is SetClockRate by a time daemon, which does not change the rate of RawNow.
+func (p *Process) SlewClock(rate float64) {
+	p.SetClockRate(rate)
+	p.clock.slewShare = 1 - 1/rate
 }
 
 // PauseWithClock is Pause for a virtual machine: the monotonic clock and the timers stop too, until Resume.

@@ -27,5 +27,9 @@ func (n *round) slewClock(target *simcluster.Machine) {
 	if rate > 1 {
 		n.coverage[fastClockEvent]++
 	}
-	n.chooseProcess(target).SetClockRate(rate)
+	if process := n.chooseProcess(target); rate == 1.01 {
+		process.SlewClock(rate)
+	} else {
+		process.SetClockRate(rate)
+	}
 }
