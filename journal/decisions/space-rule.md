@@ -35,6 +35,7 @@ without storing it once that bound exceeds an eighth of the base and its share o
   compaction's reserve. Only the last holder may use more, since a purge that grows would otherwise take the checkpoints' quota.
   Still open: at 32 KiB chunks the padding of those parts grew 25.1 MB to 28.8 MB,
   so a purge of 2% fails. Packing the parts of several segments into one stripe was not tried.
+- A compaction of shared segments reclaimed 3.4 MB of dead tiles and freed 0.4 MB: small parts were stored with their whole 900-byte keys. They now get partial keys.
 
 ## Cost
 

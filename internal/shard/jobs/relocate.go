@@ -159,6 +159,13 @@ func listMembers(tiles []*liveTile) []segment.Tile {
 	return members
 }
 
+// hasLargeDirectory reports whether the whole keys of tiles take over a block and a quarter of their size. A rewrite
+// with those could take as much space as it frees.
+func hasLargeDirectory(tiles []*liveTile) bool {
+	tileBytes := sumSizes(tiles)
+	return segment.GetContentSize(listMembers(tiles))-tileBytes > max(tileBytes/4, device.BlockSize)
+}
+
 // packRest adds the rest of packStripes to its last stripe, or else gives it one with smaller chunks than
 // usual. That pads each chunk by less than a block.
 func packRest(stripes [][]*liveTile, rest []*liveTile, limits stripeLimits) ([][]*liveTile, []*liveTile) {
@@ -223,7 +230,9 @@ func (r *relocator) writeStripes(tiles []*liveTile, cause device.Cause, urgency 
 	packed, rest := packStripes(tiles, limits, func(int, int) bool { return false })
 	// In staging, tiles that have long been sealed would not survive the loss of the SSDs.
 	if cause != device.CauseSeal {
-		packed, rest = packRest(packed, rest, limits)
+		if !hasLargeDirectory(rest) {
+			packed, rest = packRest(packed, rest, limits)
+		}
 		// A rest that exceeds a stripe with whole keys needs partial ones.
 		var small [][]*liveTile
 		limits.allowsSmallStripe = true
