@@ -23,7 +23,9 @@ type refusal struct {
 	minSequence uint64
 	// firstSequence is the first fence index that was given out after an attempt had arrived.
 	firstSequence uint64
-	attemptCount  int
+	// firstReceivedAt is the ReceivedAt of that attempt.
+	firstReceivedAt time.Duration
+	attemptCount    int
 }
 
 // lockForPrecondition locks the mutex, unless it returns an error. If checked, which may be nil, has a fence
@@ -175,6 +177,7 @@ func (p *Sequencer) recordRefusal(precondition *WritePrecondition) (*Submission,
 	// The response then has a fence that the next attempt can use.
 	p.AdvanceFence()
 	refused.firstSequence = cmp.Or(refused.firstSequence, precondition.arrivalSequence+1)
+	refused.firstReceivedAt = cmp.Or(refused.firstReceivedAt, precondition.ReceivedAt)
 	refused.attemptCount++
 	p.refusals.add(precondition.ID, refused, p.GetFence(), p.Scheduler.Now())
 	if precondition.Purpose == protocol.PurposeResolve {

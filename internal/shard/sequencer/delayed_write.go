@@ -41,11 +41,30 @@ func NewPrecondition(request *protocol.WriteRequest, current *Sequencer) *WriteP
 	if request.Fence.Term != current.Term && request.Timing != (protocol.Timing{}) {
 		arrived.Timing.StartedAt, arrived.Signature.SignedAfter = arrived.ReceivedAt, 0 // They were on another leader's clock.
 	}
+	// No other clock has confirmed the age of a write without a gateway, so its call counts from its first arrival.
+	if !arrived.hasGateway() {
+		arrived.Timing.Age, arrived.Timing.StartedAt = 0, current.findFirstArrival(arrived)
+	}
 	return arrived
+}
+
+func (g *WritePrecondition) hasGateway() bool { return g.Call.ConnectionID != 0 || g.MayBeAbandoned() }
+
+// findFirstArrival returns the ReceivedAt of the first attempt of a write that this leader remembers.
+func (p *Sequencer) findFirstArrival(arrived *WritePrecondition) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if record, isRecorded := p.refusals.find(arrived.ID); isRecorded {
+		return record.firstReceivedAt
+	}
+	return arrived.ReceivedAt
 }
 
 // GetStartedAt returns a time that is not before the start of the write's call.
 func (g *WritePrecondition) GetStartedAt() time.Duration {
+	if !g.hasGateway() {
+		return g.Timing.StartedAt
+	}
 	// Only such a write has its own reading of this node's clock. A cached one is wrong once either clock has stopped.
 	if g.MayBeAbandoned() {
 		return min(g.ReceivedAt-g.Timing.Age, g.Timing.StartedAt)
