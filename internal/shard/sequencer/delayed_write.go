@@ -43,7 +43,7 @@ func NewPrecondition(request *protocol.WriteRequest, current *Sequencer) *WriteP
 	}
 	// No other clock has confirmed the age of a write without a gateway, so its call counts from its first arrival.
 	if !arrived.hasGateway() {
-		arrived.Timing.Age, arrived.Timing.StartedAt = 0, current.findFirstArrival(arrived)
+		arrived.Timing.Age, arrived.Timing.StartedAt = 0, arrived.findFirstArrival(current)
 	}
 	return arrived
 }
@@ -51,13 +51,13 @@ func NewPrecondition(request *protocol.WriteRequest, current *Sequencer) *WriteP
 func (g *WritePrecondition) hasGateway() bool { return g.Call.ConnectionID != 0 || g.MayBeAbandoned() }
 
 // findFirstArrival returns the ReceivedAt of the first attempt of a write that this leader remembers.
-func (p *Sequencer) findFirstArrival(arrived *WritePrecondition) time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if record, isRecorded := p.refusals.find(arrived.ID); isRecorded {
+func (g *WritePrecondition) findFirstArrival(current *Sequencer) time.Duration {
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	if record, isRecorded := current.refusals.find(g.ID); isRecorded {
 		return record.firstReceivedAt
 	}
-	return arrived.ReceivedAt
+	return g.ReceivedAt
 }
 
 // GetStartedAt returns a time that is not before the start of the write's call.

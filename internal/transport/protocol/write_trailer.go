@@ -68,7 +68,7 @@ type Call struct {
 
 // Timing says when the caller of a write was waiting for it.
 type Timing struct {
-	// Age is the least time from the start of the call to the attempt.
+	// Age is the least time from the start of the call to the attempt. A leader uses only that of a gateway.
 	Age time.Duration
 	// The call began by StartedAt, and the caller was still waiting at Deadline. Both are on the monotonic
 	// clock of the leader of the fence's term. IsLate means that the fence may be from after Deadline.

@@ -1,0 +1,32 @@
+# Which clocks may date a change
+
+The [write history](write-history.md) left two ways for a clock to date a change too early, so that an abandoned write undid it.
+
+## A Go client's fast clock: fixed
+
+The leader now ignores the age that a write without a gateway reports, and dates the call by its first arrival in the term.
+That is after the call's start, whatever any clock shows. The first arrival, and not the last, keeps a refused write's rank.
+`TestFastClientClockDoesNotHideItsPut` failed before. No existing simulation test changed or failed.
+
+## A stop and a gain between two samples: a fix exists, but is not merged
+
+`TestKnownBugClockStopAndGainHideDelete` stops a leader's clock for 200 ms before a delete, and lets it gain 200 ms afterwards.
+Its samples equal those of a right clock, so no rule that uses a sample from before the change can be sound.
+Each step below adds to the previous one. All three refuse that put. They ran against 70 late-write, gateway and cost tests.
+
+| Step | Failed tests | Cause |
+|---|---|---|
+| `getMinElapsed` counts only between samples that were requested after the event | 16 | A change seems up to 5 s later. |
+| A node samples its peers after each log append, each arrival at a leader and each start of a router's write, at most every 4 ms | 7 | Old samples are thinned to a quarter of their age. |
+| Samples are thinned to a thousandth of their age, like receipts (`maxSampleCount` 24,000) | 0 | |
+
+`bench put --s3 --duration 3s --concurrency 4 --tile-size 512`, five RAM-backed nodes, alternately, on a loaded machine: node CPU
+for each put was 1,197, 1,169 and 1,201 µs without the samples, and 1,295, 1,347 and 1,276 µs with the second step (10% more).
+The cost is up to 250 calls a second for each peer, whatever the write rate. The third step keeps up to 576 KB for each peer.
+
+It was not merged because no time was left for the whole simulation suite. It also lacks a limit on the sampled peers, a
+sample at the arrival of a request's headers and after a snapshot, and new values in `TestConfirmedElapsedTimeIsALowerBound`.
+
+## Also left
+
+A gateway does not confirm an age of up to 20 ms (`appendTrailer`), so a fast clock overstates it by a part of that. Found by reading.
