@@ -144,7 +144,8 @@ func TestEraseCoversAnOldCopyOfAFileWithManyHoles(t *testing.T) {
 		oldCopy := n.capacityDisks[0].Clone()
 		n.requireError(n.client.Free(testAddress, []ChunkID{makeID(erasedNumber)}), nil)
 		n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
-		// The next erase commits the record of that discard, which would otherwise be repeated after the restart.
+		// A later free commits the record of that discard, which would otherwise be repeated after the restart.
+		n.requireError(n.client.Free(testAddress, []ChunkID{makeID(erasedNumber + 10)}), nil)
 		n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
 		n.capacityDisks[0] = oldCopy
 		n.restart()
