@@ -15,7 +15,7 @@ Freeing a segment before its checkpoint was harder. Losing every SSD just after 
 
 | Rule | Aimed at | Result | Control | State |
 |---|---|---|---|---|
-| Write history | Kills during splits under batch load (898b4bf4) | **Two nodes could never restart.** A child had stored a history record that ends in mid-write. | A history of under 256 KiB loads. | Reported with a unit test |
+| Write history | Kills during splits under batch load (898b4bf4) | **Two nodes could never restart.** A child had stored a history record that ends in mid-write. | A history of under 256 KiB loads. | Fixed by 137e2e09 |
 | Write history | One node's clock stops and then runs 1.5 times as fast (4d659370) | A deleted tile returned in 1 of 100 seeds. The loss and the gain cancel within one sample interval. | | Narrowed by d2df61d6; the rest is documented. |
 | Write history | SDK retries of `CompleteMultipartUpload` on a contended key | 404 after a lost 200, for 4 calls in 270 s | | Fixed by d2df61d6 |
 | Verified time | Clocks that boot at the time of a 30-day shutdown, are corrected, and confirmed (49e94d9c) | A 7-day rule deleted 5 of 5 tiles that were 20 s old. | Right or reset clocks lose none. | Fixed by a29e2deb, and rechecked |
@@ -51,3 +51,27 @@ directory name in no file. My first guess there was wrong: the purge's own prefi
 | `TestShardBoundariesHoldNoKey` | Fails on a boundary of four bytes | The new form stays: it accepts only a shortest separator. |
 | `TestDrainOfANodeResumesAfterCrashes` | `check-stop` refuses, with four nodes left. | The flag stays. |
 | `TestDisksAreChangedUnderLoad`, `check_proxies.py` | Each passed once. | The new forms stay: the old ones race with the drain and with the start of Node.js. |
+
+## Second check, on 7cc16063
+
+Another helper checked the changes after 898b4bf4, and read the test changes up to e054d05e.
+
+**History checker.** Four minutes with the default workloads and `flat`, all 15 default faults, and splits from 4 to 65 shards: 14.6 million key operations, 0 violations.
+Two old copies of an SSD's state were detected and set aside. Health then took 53 s to return; the cause of that duration was not examined.
+
+**`purge --prefix-file`, on five nodes.** All 60 live tiles stayed identical, among them a held study and a longer name. No file kept a purged tile's content.
+
+| File | Result |
+|---|---|
+| CRLF, a BOM, blank lines, duplicates | Purged |
+| Empty, 1,001 names, a held name | Refused, exit code 1 |
+| UTF-16, surrounding spaces, a mistyped name | A spelling warning, exit code 4. By the code, `--missing-ok` turns that into 0, so UTF-16 should be refused. |
+| 1,000 names, 999 of them unknown | The erasure took 2 s, but only 531 receipts were printed in 84 s: each unknown name queries the audit log in turn. Stopped early. |
+
+| Changed test | Review |
+|---|---|
+| `TestRandomFullClusters` deletes 20% instead of 2% (fd9a114c) | Weaker. The old form passes seeds 1 to 8, 32, 36, 67 and 76. In seed 91 the purge is refused for lack of space. |
+| `sampleWear` (45089e7c) | Weaker: a sample can lack a node's counters, and health need not return. |
+| `TestAuditRecordsOfReadsStayWithinTheAmplificationLimit` and the other tests of 80e137d2; 7cc16063 | Accepted by reading. Four expected failures now assert the documented limit; the losses remain. |
+
+Stricter forms of the first two came too late to merge. The run of the second did not finish.
