@@ -74,4 +74,4 @@ Two old copies of an SSD's state were detected and set aside. Health then took 5
 | `sampleWear` (45089e7c) | Weaker: a sample can lack a node's counters, and health need not return. |
 | `TestAuditRecordsOfReadsStayWithinTheAmplificationLimit` and the other tests of 80e137d2; 7cc16063 | Accepted by reading. Four expected failures now assert the documented limit; the losses remain. |
 
-Stricter forms of the first two came too late to merge. The run of the second did not finish.
+Stricter forms of the first two came too late to merge. Both pass with their default seeds.
