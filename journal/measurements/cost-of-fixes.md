@@ -51,3 +51,19 @@ d40f0dd against 753bc6b, by the same method. The host was contended during the f
 | `put --mode upload`, tiles a second | 139,397; 237,383; 262,979 | 144,946; 246,183; 252,151 | -4% |
 | The uploads' p99, ms | 1,096; 709; 876 | 1,184; 1,054; 916 | +5% |
 | Capacity amplification of the S3 puts | 1.729; 1.691; 1.678 | 1.691; 1.703; 1.695 | +1% |
+
+## With feature level 3
+
+6ff2f6d9 against b32f16de, which has the write history, slide records, peer probes and the checkpoint quota. They ran alternately, three runs each after a warm-up.
+Twelve RAM-backed nodes and a closed-loop S3 load generator, which verifies every GET, shared an otherwise idle 32-core machine. The phases took 3 to 10 s, and no request failed.
+
+| | 6ff2f6d9 | b32f16de | Medians |
+|---|---|---|---|
+| PUTs a second, 512 connections | 44,766; 43,365; 43,078 | 44,541; 44,069; 45,636 | +3% |
+| GETs a second, 512 connections | 106,643; 105,027; 104,013 | 104,192; 107,546; 111,701 | +2% |
+| DELETEs a second, 512 connections | 60,638; 58,967; 60,998 | 59,164; 60,897; 64,443 | 0% |
+| PUTs a second, 4 connections | 2,497; 2,593; 2,709 | 2,372; 2,555; 2,658 | -1% |
+| GETs a second, 4 connections | 5,851; 5,538; 5,957 | 5,009; 5,740; 6,002 | -2% |
+| SSD bytes for each logical byte | 2.43; 2.47; 2.49 | 2.58; 2.58; 2.56 | +4% |
+
+The ranges of all rates overlap. Those of the SSD bytes do not. The generator sends no `amz-sdk-invocation-id`, so an SDK's puts store 16 more bytes each.
