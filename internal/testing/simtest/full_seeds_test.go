@@ -57,7 +57,7 @@ func (r *trial) fillWithRecords(shapes []recordShape, maxBytes int64) (acceptedB
 }
 
 // disturbFullCluster causes an event that needs free space: a base of every shard, a repair, or a purge.
-func (r *trial) disturbFullCluster(hasSplits bool) {
+func (r *trial) disturbFullCluster() {
 	event := choose(r.random, "restart", "restart", "replaced disk", "purge", "none")
 	r.logEvent("%s", event)
 	switch event {
@@ -70,11 +70,7 @@ func (r *trial) disturbFullCluster(hasSplits bool) {
 		r.Machines[0].WipeCapacityDisks()
 		r.Machines[0].Start()
 	case "purge":
-		deletedShare := 0.02
-		if hasSplits {
-			deletedShare = maxPaddingShare
-		}
-		r.Require(r.observer.deleteTiles(background, r.chooseKeys("", deletedShare)...))
+		r.Require(r.observer.deleteTiles(background, r.chooseKeys("", 0.02)...))
 		r.verifyPurge()
 	}
 	r.Sleep(5 * time.Second)
@@ -103,7 +99,7 @@ func TestRandomFullClusters(t *testing.T) {
 			if warnings := r.GetStatus().Warnings; !containsText(warnings, "full; add capacity") {
 				r.Fatalf("the warnings are %q, expected one about the fill level", warnings)
 			}
-			r.disturbFullCluster(splitTileCount > 0)
+			r.disturbFullCluster()
 			r.Require(r.observer.deleteTiles(background, r.chooseKeys("", 0.4)...))
 			missingBytes := filledBytes / 5
 			r.waitUntil(func() error {

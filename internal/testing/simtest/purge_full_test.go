@@ -40,9 +40,6 @@ func TestKnownBugPaddingOfSharedSegmentsFailsThePurgeOfAFullCluster(t *testing.T
 	knownbug.ExpectFailure(t, "purge shard", func(t *testing.T) { checkPurgeOfSharedSegments(t, 1, 1, 0.02) })
 }
 
-// maxPaddingShare bounds the growth of segments with 32 KiB chunks when each of two shards rewrites its part.
-const maxPaddingShare = 0.2
-
 // checkPurgeOfSharedSegments multiplies the sizes of disks, chunks and tiles by scale.
 func checkPurgeOfSharedSegments(t *testing.T, seed uint64, scale int, deletedShare float64) {
 	const nodeCount = 5
