@@ -23,9 +23,11 @@ const maxAmplification = 2.0
 type wearSample struct{ capacityBytes, sealedBytes int64 }
 
 // sampleWear does not wait for a demoted node. That takes a reclaim time, so the load would not be steady.
+// It needs the counters of every node.
 func (m *model) sampleWear() wearSample {
-	current := m.WaitForStatus("a leader of every shard", time.Minute, func(current *status.Status) bool {
-		return current.HasAllShards()
+	current := m.WaitForStatus("all leaders and nodes", time.Minute, func(current *status.Status) bool {
+		isUnreachable := func(node status.Node) bool { return !node.IsReachable }
+		return current.HasAllShards() && !slices.ContainsFunc(current.Nodes, isUnreachable)
 	})
 	written := current.CapacityBytesWritten
 	return wearSample{written.GetTotal() - written["repair"], current.LogicalBytesSealed}
@@ -211,6 +213,7 @@ func TestDisturbedUploadsStayWithinTheWriteBudget(t *testing.T) {
 						t.Errorf("the worst turnover cost %.2fx, expected at most %.1fx", worst, maxAmplification)
 					}
 					m.verify()
+					m.WaitUntilHealthy()
 				})
 			})
 		}
