@@ -9,6 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"stripeseal/client"
 	"stripeseal/internal/transport/protocol"
 )
@@ -82,9 +85,12 @@ func (c *purgeCommand) readPrefixFile() ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read --prefix-file: %w", err)
 	}
-	const byteOrderMark = "\ufeff"
+	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(content))
+	if err != nil {
+		return nil, fmt.Errorf("decode --prefix-file %q: %w", c.PrefixFile, err)
+	}
 	isLineEnd := func(character rune) bool { return character == '\n' || character == '\r' }
-	prefixes := strings.FieldsFunc(strings.TrimPrefix(string(content), byteOrderMark), isLineEnd)
+	prefixes := strings.FieldsFunc(text, isLineEnd)
 	if err := (&protocol.PurgeRequest{Prefixes: prefixes}).Validate(); err != nil {
 		return nil, fmt.Errorf("--prefix-file %q: %w", c.PrefixFile, err)
 	}

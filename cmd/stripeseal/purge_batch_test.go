@@ -31,6 +31,8 @@ func TestPurgeOfAPrefixFile(t *testing.T) {
 		t.Errorf("the audit log is %q, expected the prefixes and no longer name", log)
 	}
 	requireSubstring(t, runPurge(purgeNoMatchExitCode, "stduy/\nstudy-1\n"), `check the spelling of "stduy/"`)
+	const utf16Line = "\xff\xfex\x00/\x00\r\x00\n\x00"
+	requireSubstring(t, runPurge(purgeNoMatchExitCode, utf16Line), `check the spelling of "x/"`)
 	requireSubstring(t, runPurge(1, "\n"), "has 0 prefixes")
 	requireSubstring(t, runPurge(1, strings.Repeat("a\n", 1001)), "has 1001 prefixes")
 	requireSubstring(t, runPurge(1, "a\n", "--all"), "cannot be used together")

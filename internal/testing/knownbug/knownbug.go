@@ -35,7 +35,7 @@ func ExpectFailure(t *testing.T, failurePattern string, body func(t *testing.T))
 
 func checkFailure(output []byte, runError error, failurePattern *regexp.Regexp) error {
 	if runError == nil {
-		return errors.New("the known bug no longer shows: remove ExpectFailure and the bug's entry in the README")
+		return errors.New("the known bug no longer shows: remove ExpectFailure and its entry in docs/known-issues.md")
 	}
 	if !failurePattern.Match(output) {
 		return fmt.Errorf("the test failed without output that matches %q: %w", failurePattern, runError)
