@@ -45,15 +45,29 @@ func TestErasePatternFindsDeletedEntriesAndCatalogRecords(t *testing.T) {
 func TestErasePatternKeepsTheTableOfTheWriteHistory(t *testing.T) {
 	store, listFiles := openIsolatedStore(t)
 	batch := store.NewBatch()
-	for _, kind := range []byte{codec.ResultRecordKind, codec.HistoryRecordKind, codec.SlideRecordKind} {
-		batch.Set(append(codec.GetRecordKey(1, kind), 0), nil)
+	kinds := map[string]byte{
+		"RESULT": codec.ResultRecordKind, "HISTORY": codec.HistoryRecordKind, "SLIDE": codec.SlideRecordKind,
+	}
+	for value, kind := range kinds {
+		batch.Set(append(codec.GetRecordKey(1, kind), 0), []byte(value))
 	}
 	requireNoError(t, batch.Commit(), store.Compact(codec.GetShardSpan(1), nil))
-	before := listFiles("*.sst")
+	// Compact can also leave a table without records, from the flushes that replace the manifest.
+	tables := map[string]string{}
+	for _, table := range listFiles("*.sst") {
+		content, _ := os.ReadFile(table) // Pebble may have removed that table.
+		for value := range kinds {
+			if bytes.Contains(content, []byte(value)) {
+				tables[value] = table
+			}
+		}
+	}
 	requireNoError(t, store.Compact(codec.GetShardSpan(1), GetErasePattern(1, nil)))
-	kept := slices.DeleteFunc(listFiles("*.sst"), func(table string) bool { return !slices.Contains(before, table) })
-	if len(before) != 3 || len(kept) != 1 {
-		t.Errorf("%d of %d tables are kept, expected 1 of 3", len(kept), len(before))
+	for value, kind := range kinds {
+		isKept, expected := slices.Contains(listFiles("*.sst"), tables[value]), kind == codec.HistoryRecordKind
+		if tables[value] == "" || isKept != expected {
+			t.Errorf("isKept is %t for the table %q of record %s, expected %t", isKept, tables[value], value, expected)
+		}
 	}
 }
 
