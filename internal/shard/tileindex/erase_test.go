@@ -52,7 +52,7 @@ func TestErasePatternKeepsTheTableOfTheWriteHistory(t *testing.T) {
 		batch.Set(append(codec.GetRecordKey(1, kind), 0), []byte(value))
 	}
 	requireNoError(t, batch.Commit(), store.Compact(codec.GetShardSpan(1), nil))
-	// Compact can also leave a table without records, from the flushes that replace the manifest.
+	// Compact can also leave a table without records, from the filler tables that rotate the manifest.
 	tables := map[string]string{}
 	for _, table := range listFiles("*.sst") {
 		content, _ := os.ReadFile(table) // Pebble may have removed that table.
