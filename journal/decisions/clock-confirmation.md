@@ -8,9 +8,9 @@ The leader now ignores the age that a write without a gateway reports, and dates
 That is after the call's start, whatever any clock shows. The first arrival, and not the last, keeps a refused write's rank.
 `TestFastClientClockDoesNotHideItsPut` failed before. No existing simulation test changed or failed.
 
-## A stop and a gain between two samples: fixed
+## A stop and a gain between two samples: a fix exists, but is not merged
 
-`TestClockStopAndGainDoNotHideDelete` stops a leader's clock for 200 ms before a delete, and lets it gain 200 ms afterwards.
+`TestKnownBugClockStopAndGainHideDelete` stops a leader's clock for 200 ms before a delete, and lets it gain 200 ms afterwards.
 Its samples equal those of a right clock, so no rule that uses a sample from before the change can be sound.
 Each step below adds to the previous one. All three refuse that put. They ran against 70 late-write, gateway and cost tests.
 
@@ -24,10 +24,9 @@ Each step below adds to the previous one. All three refuse that put. They ran ag
 for each put was 1,197, 1,169 and 1,201 µs without the samples, and 1,295, 1,347 and 1,276 µs with the second step (10% more).
 The cost is up to 250 calls a second for each peer, whatever the write rate. The third step keeps up to 576 KB for each peer.
 
-The fix is all three steps, with samples also at the arrival of headers and after a snapshot. An event samples three responsive
-peers instead of all, so at most 750 calls a second. Two would leave no redundancy for a slow peer. Its CPU cost was not measured again.
+It was not merged because no time was left for the whole simulation suite. It also lacks a limit on the sampled peers, a
+sample at the arrival of a request's headers and after a snapshot, and new values in `TestConfirmedElapsedTimeIsALowerBound`.
 
-## A gateway's age of up to 20 ms: fixed
+## Also left
 
-`appendTrailer` did not confirm such an age. It now uses the existing samples, without a wait, so a call seems up to 20 ms later.
-`TestFastGatewayClockDoesNotHideShortCall` covers it.
+A gateway does not confirm an age of up to 20 ms (`appendTrailer`), so a fast clock overstates it by a part of that. Found by reading.
