@@ -15,6 +15,8 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Bulk traffic and the write tail](decisions/bulk-traffic.md)
 - [Cached reads: hops, handoffs and threads](decisions/cached-reads.md)
 - [Renewing certificates](decisions/certificate-renewal.md)
+- [Concurrent CI steps](decisions/ci.md)
+- [Which clocks may date a change](decisions/clock-confirmation.md)
 - [Cluster time](decisions/cluster-time.md)
 - [Coded staging](decisions/coded-staging.md)
 - [Compaction policy](decisions/compaction-policy.md)
@@ -26,6 +28,8 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [One I/O layer, and direct writes](decisions/devices.md)
 - [Disk scheduler](decisions/disk-scheduler.md)
 - [Attributes and unusual keys in an export](decisions/export-manifest.md)
+- [How an export becomes durable](decisions/export-sync.md)
+- [An encoding that two changes can extend](decisions/extensible-encoding.md)
 - [Failover on separate machines](decisions/failover.md)
 - [The fault harness and its checker](decisions/fault-harness.md)
 - [Feature levels](decisions/feature-levels.md)
@@ -36,20 +40,27 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The gateway's HTTP server](decisions/http-server.md)
 - [Hung devices](decisions/hung-devices.md)
 - [Index checkpoints](decisions/index-checkpoints.md)
+- [One owner of index entries](decisions/index-owner.md)
 - [The slowest cells of each interface](decisions/interfaces.md)
 - [Large objects](decisions/large-objects.md)
 - [Legal holds](decisions/legal-holds.md)
+- [The position of a TileLoader under Lightning](decisions/lightning-position.md)
 - [The load generator's cost and its model](decisions/load-generator.md)
 - [Locate-and-fetch against the leader's read path](decisions/locate-and-fetch.md)
+- [Judging nodes by their peers](decisions/node-health.md)
+- [The collector and the expirer leave the client](decisions/node-logic-outside-the-client.md)
 - [One read path](decisions/one-read-path.md)
 - [Overload: windows that follow the cluster's speed](decisions/overload.md)
 - [Packing tiles into stripes](decisions/packing.md)
 - [Pebble's settings](decisions/pebble.md)
 - [Placement groups](decisions/placement-groups.md)
+- [Zarr's delete_dir fences the prefix, and then deletes by key](decisions/prefix-fence-for-zarr.md)
 - [What earlier systems taught us](decisions/prior-art.md)
 - [Proposals in rounds, and the CPU of the peak mix](decisions/proposal-rounds.md)
+- [A purge rewrites only what it names (N11, K28)](decisions/purge-cost.md)
 - [Keys in the records of dead segments](decisions/purge-of-kept-records.md)
 - [The Python package](decisions/python-package.md)
+- [Spellings of a rack label](decisions/rack-labels.md)
 - [Racks, and which nodes are safe to stop](decisions/racks.md)
 - [Read-ahead and the cache](decisions/read-ahead.md)
 - [Isolation of readers](decisions/read-isolation.md)
@@ -63,20 +74,27 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [RPC transport: system calls for each call](decisions/rpc-transport.md)
 - [What a prefix selects](decisions/scopes.md)
 - [Seals and write latency on separate machines](decisions/seal-pacing.md)
+- [One selection by name](decisions/selection-by-name.md)
 - [One owner for each piece of shard state](decisions/shard-ownership.md)
 - [Shard state: one index, conditional relocation, no seal intent](decisions/shard-state.md)
 - [What bounds shuffled reads](decisions/shuffled-reads.md)
 - [Caching of responses to tokens and presigned URLs](decisions/signed-url-caching.md)
 - [The whole-cluster simulation](decisions/simulation.md)
+- [Slide records](decisions/slide-records.md)
 - [Slots and the slot table](decisions/slots.md)
 - [Snapshots of a large index](decisions/snapshots.md)
+- [The source layout and its names](decisions/source-layout.md)
+- [One rule for space](decisions/space-rule.md)
 - [Payloads that fill the padding](decisions/split-payloads.md)
 - [The commit window](decisions/ssd-journal-commit-window.md)
 - [The journal's layout and recovery](decisions/ssd-journal.md)
 - [Stalled callers](decisions/stalled-callers.md)
 - [The status page](decisions/status-page.md)
+- [Supported releases, and the raise from level 1](decisions/supported-releases.md)
 - [Order of tiles inside a segment](decisions/tile-order.md)
 - [Nodes of different sizes](decisions/uneven-capacity.md)
+- [Verified time](decisions/verified-time.md)
+- [A stored write history](decisions/write-history.md)
 - [The tail of write latency](decisions/write-latency.md)
 - [The outcome of an interrupted write, and deleting a bucket](decisions/write-outcomes.md)
 - [The write path](decisions/write-path.md)
@@ -88,12 +106,14 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [What the correctness fixes cost together](measurements/cost-of-fixes.md)
 - [Separate machines through S3 with TLS](measurements/fleet-through-s3.md)
 - [The cost of an idle node](measurements/idle-cost.md)
+- [Independent check of the fixes for feature level 3](measurements/independent-check-level-3.md)
 - [Independent check](measurements/independent-check.md)
 - [Key layouts that the store was not tuned for](measurements/key-layouts.md)
 - [The measurements of version 1](measurements/measurements-version-1.md)
 - [Measurements of version 2 against version 1](measurements/measurements-version-2.md)
 - [The documents against the list of promises](measurements/promises-review.md)
 - [What separate machines showed](measurements/separate-machines.md)
+- [The shared cases at level 3](measurements/shared-cases-level-3.md)
 - [The whole peak on one machine](measurements/whole-peak.md)
 
 ## Bugs
@@ -128,7 +148,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 - [`audit --discard-unreadable` left batches that only a cache had](bugs/audit/audit-discard-leaves-cached-batches.md)
 - [`audit --discard-unreadable` destroyed records in an outage, and took 5 s for each batch](bugs/audit/audit-discard-without-evidence.md)
-- [The audit log takes tiny tiles past 2.0x (F24, open)](bugs/audit/audit-log-amplification.md)
+- [The audit log takes tiny tiles past 2.0x](bugs/audit/audit-log-amplification.md)
 - [`audit --slide S1_files` omitted the hold of `S1`](bugs/audit/audit-omits-acts-on-slide-directory.md)
 - [`audit --slide S1` omitted the purge of the prefix `S1_`](bugs/audit/audit-omits-prefix-within-suffix.md)
 - [`audit --slide S1.dzi` omitted the summary with its read](bugs/audit/audit-query-misses-summary.md)
@@ -202,6 +222,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A closed log stream killed nodes, and a blocked one stopped a shard (F2, F11)](bugs/cluster/log-stream-stops-node.md)
 - [Lost nodes count as unreachable witnesses](bugs/cluster/lost-nodes-count-as-witnesses.md)
 - [A lost staged tile left the health at `degraded`](bugs/cluster/lost-staged-tile-only-degraded.md)
+- [A minority acted without a lease](bugs/cluster/minority-acts-without-a-lease.md)
 - [Without the control group, a minority refuses shards that have a quorum](bugs/cluster/minority-refuses-shards-with-quorum.md)
 - [A node that started under a new control leader refused requests](bugs/cluster/new-control-leader-gives-no-lease.md)
 - [A leader of version 2 freed compacted stripes after a recovery](bugs/cluster/old-leader-frees-compacted-stripes.md)
@@ -227,10 +248,12 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`status` overstates the survivable failures](bugs/cluster/survivable-failures-overstated.md)
 - [A closed-loop upload of tiny tiles was refused (row 40), and stalls under saturation](bugs/cluster/tiny-tile-uploads-refused.md)
 - [A fast upload of tiny tiles is refused for overload (open)](bugs/cluster/tiny-upload-refused.md)
+- [Health stayed `ok` with a deleted marker, a replaced table or a read-only disk (K16)](bugs/cluster/unnoticed-markers-tables-and-refused-writes.md)
 - [`export` and `import` exited with 0 despite a damaged manifest](bugs/cluster/unreadable-manifest-goes-unnoticed.md)
 - [Unreadable shared segments stopped the compaction of the others](bugs/cluster/unreadable-shared-segments.md)
 - [Nodes that joined and never started stopped the cluster](bugs/cluster/unstarted-nodes-end-leases.md)
 - [An upgraded node stopped serving while the control group was down](bugs/cluster/upgraded-node-stops-without-control-group.md)
+- [Four wrong figures in `status` (N10)](bugs/cluster/wrong-status-figures.md)
 
 ### devices
 
@@ -275,6 +298,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 - [A test of the compaction scheduler could wait for ever](bugs/flaky-tests/compaction-scheduler-test.md)
 - [TestDisksAreChangedUnderLoad failed now and then](bugs/flaky-tests/disk-change-test.md)
+- [A purge test counted a table without records](bugs/flaky-tests/erase-pattern-table-count.md)
 - [The check of DeleteObjects through Node's fetch could get a 503](bugs/flaky-tests/fetch-delete-check.md)
 - [`TestImportBucket/reads` timed out on its own mock source](bugs/flaky-tests/import-failed-reads.md)
 - [`TestSlowReadersYieldTheirMemory` failed now and then](bugs/flaky-tests/slow-reader-test.md)
@@ -282,6 +306,8 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 ### gateway
 
+- [Responses differed from the S3 API reference](bugs/gateway/api-reference.md)
+- [With tcp_notsent_lowat, a killed gateway cut archives inside a header](bugs/gateway/archive-unsent-limit.md)
 - [An unreachable catalog held up other puts, and a partial partition refused new slides (row 44)](bugs/gateway/catalog-outage-delays-other-puts.md)
 - [`s5cmd mv` of a key with a space moved another object](bugs/gateway/copy-source-with-space.md)
 - [An early refusal of a large PUT reached a slow sender as a broken pipe](bugs/gateway/early-refusal-resets-connection.md)
@@ -339,6 +365,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 - [A correct purge exited with 4](bugs/purge/correct-purge-exits-with-4.md)
 - [One hung SSD blocked a purge, and every later one (F10)](bugs/purge/hung-ssd-blocks-purge.md)
+- [A purge of a mistyped name exited with 0](bugs/purge/mistyped-name-exit-code.md)
 - [A purge with a node down deleted the only checkpoint](bugs/purge/purge-drops-checkpoint.md)
 - [A purge on nearly full SSDs made all five voters exit (F4)](bugs/purge/purge-exits-on-full-ssd.md)
 - [A purge hung after a shard of tiny tiles had split](bugs/purge/purge-hangs-after-split.md)
@@ -374,6 +401,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Python `create_bucket` could undo a deletion](bugs/python/python-creates-bucket-twice.md)
 - [A response cut in its headers read as an empty tile](bugs/python/python-cut-header-reads-as-empty.md)
 - [Python reported an applied put as rejected](bugs/python/python-denial-hides-applied-write.md)
+- ["cluster is full" hid a write that a proxy had resent](bugs/python/python-full-hides-applied-write.md)
 - [A held attempt of an acknowledged Zarr set undid a later delete](bugs/python/python-held-attempt-undoes-delete.md)
 - [Batch reads ignored the size of members from 8 GiB](bugs/python/python-ignores-pax-size.md)
 - [A failover ended a Python upload whose members exceeded the tile limit](bugs/python/python-large-member-unknown-outcome.md)
@@ -413,6 +441,8 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The search after a recovery skipped a stripe of which the log had only the first moves](bugs/recovery/adoption-skips-partly-committed-stripe.md)
 - [A recovery from a stale survivor lost compacted tiles with partial keys](bugs/recovery/adoption-with-partial-keys.md)
 - [Two replaced SSDs got only some staged tiles back](bugs/recovery/full-journals-restore-whole-payloads.md)
+- [A map above one log entry blocked recovery](bugs/recovery/large-map-blocks-recovery.md)
+- [What a recovery left behind](bugs/recovery/lost-uploads-and-audit-gap.md)
 - [A parent freed sealed tiles of a child that was restored from its checkpoint](bugs/recovery/parent-frees-segments-of-restored-child.md)
 - [`recover` advised `--config`, which was given](bugs/recovery/recover-advises-a-given-flag.md)
 - [`recover --dir` started a removed node](bugs/recovery/recover-starts-removed-node.md)
@@ -453,6 +483,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`unreadable` listed the key of an open upload](bugs/recovery/unreadable-lists-key-of-open-upload.md)
 - [`unreadable` listed an intact key after an interrupted large put](bugs/recovery/unreadable-lists-key-of-unfinished-put.md)
 - [`unreadable` listed a large object that had been put again](bugs/recovery/unreadable-lists-replaced-object.md)
+- [Recovery guessed whether unsearched disks mattered](bugs/recovery/unsearched-nodes-need-a-flag.md)
 
 ### space
 
@@ -494,6 +525,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A split stayed pending while the journals were full](bugs/space/split-pending-on-full-journals.md)
 - [A restore lost sealed content because of one staged tile (rows 8 and 9)](bugs/space/staged-tile-loses-sealed-content.md)
 - [Stale fill levels refuse writes early on small disks](bugs/space/stale-fill-levels.md)
+- [After the load had stopped, overdue segments stayed although the cluster was far below 2.0x](bugs/space/stopped-load-leaves-overdue-segments.md)
 - [A huge reclaim time made the catalog sweep run without a pause](bugs/space/sweep-reclaim-time-overflow.md)
 - [Widening wrote to nodes that were over 90% full](bugs/space/widening-writes-to-nearly-full-nodes.md)
 - [Writes outside the budget, and dead space beyond the reclaim time (rows 54 to 58, 70)](bugs/space/writes-outside-the-budget.md)
@@ -538,10 +570,12 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A held write undid a later one when its transit to the leader was slow](bugs/write-ordering/held-write-in-a-partial-partition.md)
 - [A held DELETE of an absent key let a held PUT undo a later DELETE](bugs/write-ordering/held-write-without-effect-hides-delete.md)
 - [An abandoned S3 write whose close is hidden can undo a later write (rows 1 to 3 and 60; open)](bugs/write-ordering/hidden-close.md)
+- [A node that was killed during a split could not start again](bugs/write-ordering/history-record-cuts-a-write.md)
 - [An interrupted tar upload undid a later DELETE (A8)](bugs/write-ordering/interrupted-tar-upload-undoes-delete.md)
 - [A leader whose clock stopped for over a minute undid a prefix delete](bugs/write-ordering/long-clock-stop-hides-prefix-delete.md)
 - [A node's stopped or fast clock hid that a PUT was abandoned (partly open)](bugs/write-ordering/node-clock-hides-delay.md)
 - [A PUT with an old signature undid a DELETE that the leader had forgotten (A12, rows 1 and 2)](bugs/write-ordering/old-signature-with-missing-history.md)
+- [One failure of TestLargeObjects/overwritten_read](bugs/write-ordering/overwritten-read-failure.md)
 - [A prefix delete that had deleted tiles returned an error that means "no effect"](bugs/write-ordering/partial-prefix-delete-reported-as-refused.md)
 - [A pause between two clock reads made a signature look younger](bugs/write-ordering/pause-shrinks-signature-age.md)
 - [A held DELETE undid a PUT that had waited at a paused gateway](bugs/write-ordering/paused-gateway-looks-like-slow-signer.md)

@@ -191,3 +191,31 @@ Closed: the audit of a recycled body, a minority's drain or removal, a recovery'
 
 Read again, and left because they lose nothing and give no wrong answer: a second `recover` after `node remove`, a purge that fails once on a condition or beside a large map, and the `denied`
 record of an early Head, which was in fact denied. Health `ok` beside lost staged tiles is a stated limit: reads fail, and `unreadable` lists them.
+
+## After the first changes of level 3
+
+Lost writes or wrong answers:
+
+- A clock that stops and then gains still lets an abandoned write through. [A prototype](../decisions/clock-confirmation.md) exists.
+- A delete in the same slide can refuse a write that outlasts the write history.
+- K7's two leads have no test. The unification of rack labels has no random seeds and no planted bug.
+- An old SSD copy may make a recovery keep level 2 after a finalization. `upgrade finalize` should repair that, but this is untested.
+
+Seen, and not traced:
+
+- `TestLargeObjects/overwritten_read` [failed once](write-ordering/overwritten-read-failure.md) under load.
+- One simulated purge was refused with "cluster map is out of date".
+- `TestSplitDoesNotStayPendingOnFullJournals` and `TestPurgeThatKeepsFailingReturnsItsError` failed with another schedule, before the new space rule.
+- `TestRandomFullClusters` fails with seed 91, by the known padding of shared segments. Any change can move that into its default seeds.
+- Health took 53 s to return after two old SSD copies were set aside.
+- 300 idle nodes use 2.75 cores, against 2.0 in one run of 6ff2f6d9. The peer probes explain about 0.25.
+- `purge --prefix-file` queries the audit log for each unknown name in turn, about six a second. `import` does not fail promptly against a cluster of version 1.
+
+Not done:
+
+- The single write-budget ledger. The shard's ledger is replicated state of level 2.
+- The removal of adoption, which needs a finalization that requires a checkpoint of every shard.
+- CBOR for existing messages, which would need two codecs while version 2.1 is supported. `UploadQuery` is still an empty scan.
+- Simulation seeds that draw small limits for history records. A linter rule for the word list and the line length.
+
+[This patch](../measurements/history-checker-level-3.patch) adds SDK retries and upgrades to the independent history checker.

@@ -30,3 +30,8 @@ sample at the arrival of a request's headers and after a snapshot, and new value
 ## Also left
 
 A gateway does not confirm an age of up to 20 ms (`appendTrailer`), so a fast clock overstates it by a part of that. Found by reading.
+
+## The second prototype
+
+Commit 460259e6 has the fix with a limit of three sampled peers, and also confirms a gateway's ages of up to 20 ms. The next commit removes it.
+With it, 630 simulation tests passed and five failed. Those were not diagnosed, and its CPU cost was not measured. Its commit message lists them and the remaining checks.
