@@ -198,9 +198,6 @@ func (s *Service) NotifyMapChanged() { s.mapChanged.Notify() }
 
 func (s *Service) runScheduler() {
 	startedAt := s.Scheduler.Now()
-	if err := s.jobs.Budget.Load(s.Store); err != nil {
-		s.Logger.Warn("loading the cluster's write budget failed, so it is reset", "error", err)
-	}
 	for {
 		s.mapChanged.Wait(context.Background(), scheduleInterval)
 		traffic := s.GetDiskTraffic()
@@ -211,7 +208,7 @@ func (s *Service) runScheduler() {
 			for _, current := range leaders {
 				sample.Leaders = append(sample.Leaders, current.term.State)
 			}
-			s.jobs.Budget.Update(s.shared, s.Store, sample)
+			s.jobs.Budget.Update(s.shared, sample)
 		}
 		jobSets := make([]*jobs.Set, len(leaders))
 		for index, current := range leaders {

@@ -11,3 +11,6 @@ const maxCostFactor = 2
 func GetMinRate(sealRate float64, liveBytes int64, reclaimTime time.Duration) float64 {
 	return sealRate + maxCostFactor*float64(liveBytes)/(reclaimTime/2).Seconds()
 }
+
+// DiskTraffic describes the capacity disks of one node.
+type DiskTraffic struct{ SealBytes, ClientReadBytes int64 }

@@ -47,7 +47,6 @@ type Checkpointer struct {
 	sizer  *checkpointSizer
 	sealer *Sealer
 	pacer  checkpoint.Pacer
-	budget checkpoint.Budget
 	// isRequested makes a run due, and needsBase makes it a base.
 	isRequested, needsBase bool
 	// lastNumber is that of the last part. Only the running task uses it.
@@ -235,7 +234,7 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 			IsLoadStopped: c.node.Budget.isLoadStopped(),
 		}
 		usage.TurnoverBytes, usage.TurnoverBalance = totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
-		plan.allowance = c.budget.GetAllowance(usage)
+		plan.allowance = usage.GetAllowance()
 	}
 	plan.isBase = plan.isBase || previous.IsBaseDue(totals.TileCount) && plan.allowance >= previous.EstimateBaseSize(totals.TileCount, plan.size.chainBytes)
 	return plan
