@@ -61,6 +61,12 @@ func (n *Node) getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskT
 	for _, counters := range n.GetDeviceCounters()[1:] {
 		traffic.ClientReadBytes += counters.Read[device.CauseRead]
 		traffic.SealBytes += counters.Written[device.CauseSeal]
+		traffic.CompactionBytes += counters.Written[device.CauseCompaction] + counters.Written[device.CauseCheckpoint]
+		traffic.ForcedBytes += counters.Written[device.CausePressure] + counters.Written[device.CausePurge] + counters.Written[device.CauseRebalance]
+	}
+	traffic.AbandonedBytes = store.GetAbandonedBytes()
+	for _, disk := range store.GetStatus().Disks {
+		traffic.StoredBytes += disk.StoredBytes
 	}
 	return traffic
 }

@@ -198,6 +198,9 @@ func (s *Service) NotifyMapChanged() { s.mapChanged.Notify() }
 
 func (s *Service) runScheduler() {
 	startedAt := s.Scheduler.Now()
+	if err := s.jobs.Budget.Load(s.Store); err != nil {
+		s.Logger.Warn("loading the cluster's write budget failed, so it is reset", "error", err)
+	}
 	for {
 		s.mapChanged.Wait(context.Background(), scheduleInterval)
 		traffic := s.GetDiskTraffic()
@@ -208,7 +211,7 @@ func (s *Service) runScheduler() {
 			for _, current := range leaders {
 				sample.Leaders = append(sample.Leaders, current.term.State)
 			}
-			s.jobs.Budget.Update(s.shared, sample)
+			s.jobs.Budget.Update(s.shared, s.Store, sample)
 		}
 		jobSets := make([]*jobs.Set, len(leaders))
 		for index, current := range leaders {

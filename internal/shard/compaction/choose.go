@@ -44,10 +44,9 @@ type Candidate struct {
 
 // Conditions is the state of the shard and the cluster.
 type Conditions struct {
-	// BudgetBytes is the result of Ledger.GetBudget.
+	// BudgetBytes is the result of Ledger.GetBudget, and Cluster the node's part of a ClusterBudget.
 	BudgetBytes int64
-	// IsLoadStopped reports that seals have ceased, so that the turnover would never end.
-	IsLoadStopped bool
+	Cluster     Allowance
 	// BalanceBytes is the result of Ledger.GetBalance.
 	BalanceBytes int64
 	// StripeCapacity is the tile bytes that fit one stripe beside their directory. Survivors under
@@ -104,15 +103,22 @@ func (c *Conditions) isOverdue(candidate *Candidate) bool {
 
 // isUnavoidable reports whether the compaction of candidate waits neither for deletes nor for the cluster's budget.
 func (c *Conditions) isUnavoidable(candidate *Candidate) bool {
-	return c.isOverdue(candidate) && c.IsLoadStopped
+	return c.isOverdue(candidate) && c.Cluster.IsLoadStopped
 }
 
 // isFunded reports whether a job that includes candidate may write jobCost bytes.
 func (c *Conditions) isFunded(candidate *Candidate, jobCost int64) bool {
-	if c.isUnavoidable(candidate) && jobCost <= c.BalanceBytes {
-		return true
+	isOverdue, isSelfPaying := c.isOverdue(candidate), candidate.isSelfPaying()
+	switch {
+	case c.isUnavoidable(candidate):
+		return isSelfPaying || jobCost <= max(c.BudgetBytes, c.BalanceBytes)
+	case jobCost > c.BudgetBytes && !isSelfPaying:
+		return false
+	case isOverdue && isSelfPaying:
+		// A cluster that seals only segments which cost more than they earn never has a budget.
+		return jobCost <= c.Cluster.OverdueBytes || !candidate.isPaidBy(candidate.TileBytes)
 	}
-	return jobCost <= c.BudgetBytes || c.isUnavoidable(candidate) && candidate.isSelfPaying()
+	return jobCost <= c.Cluster.Bytes
 }
 
 // Choose returns the victims of the next job, as indexes in candidates, or none. Their live bytes

@@ -11,6 +11,3 @@ const maxCostFactor = 2
 func GetMinRate(sealRate float64, liveBytes int64, reclaimTime time.Duration) float64 {
 	return sealRate + maxCostFactor*float64(liveBytes)/(reclaimTime/2).Seconds()
 }
-
-// DiskTraffic describes the capacity disks of one node.
-type DiskTraffic struct{ SealBytes, ClientReadBytes int64 }

@@ -47,6 +47,7 @@ type Checkpointer struct {
 	sizer  *checkpointSizer
 	sealer *Sealer
 	pacer  checkpoint.Pacer
+	budget checkpoint.Budget
 	// isRequested makes a run due, and needsBase makes it a base.
 	isRequested, needsBase bool
 	// lastNumber is that of the last part. Only the running task uses it.
@@ -234,7 +235,7 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 			IsLoadStopped: c.node.Budget.isLoadStopped(),
 		}
 		usage.TurnoverBytes, usage.TurnoverBalance = totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
-		plan.allowance = usage.GetAllowance()
+		plan.allowance = c.budget.GetAllowance(usage)
 	}
 	plan.isBase = plan.isBase || previous.IsBaseDue(totals.TileCount) && plan.allowance >= previous.EstimateBaseSize(totals.TileCount, plan.size.chainBytes)
 	return plan

@@ -58,12 +58,14 @@ func (c *compactor) startCompaction(victims []*state.Segment, cause device.Cause
 		}
 	}
 	c.reservedBytes += cost
+	c.node.Budget.startJob(cost)
 	records, writer := listRecords(victims), &relocator{environment: c.environment, usesReserve: c.usesReserve()}
 	c.runner.start(task{kind: jobCompaction, segments: records, run: func() error {
 		return c.term.RunWithoutHandover(func() error { return writer.rewriteSegments(records, cause) })
 	}, finish: func(err error) {
 		c.recordAdmission(err, writer.usesReserve)
 		c.reservedBytes -= cost
+		c.node.Budget.finishJob(cost)
 		c.scheduleReclaim()
 	}})
 	return cost
@@ -86,9 +88,9 @@ func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment,
 		conditions.StripeCapacity = min(conditions.StripeCapacity, limit)
 	}
 	totals := c.state.GetTotals()
-	conditions.BudgetBytes = totals.GetCompactionBudget() - c.reservedBytes
+	conditions.BudgetBytes, conditions.Cluster = totals.GetCompactionBudget()-c.reservedBytes, c.node.Budget.getAvailable()
 	conditions.BalanceBytes = totals.Ledger.GetBalance() - c.reservedBytes
-	conditions.IsLoadStopped = c.node.Budget.isLoadStopped()
+	conditions.Cluster.IsLoadStopped = c.node.Budget.isLoadStopped()
 	indexes, cause := compaction.Choose(c.listCandidates(segments), conditions)
 	victims := make([]*state.Segment, len(indexes))
 	for position, index := range indexes {

@@ -26,7 +26,12 @@ func (j *Set) WriteDirectStripes(write *state.WriteOperation, keys []tile.Routin
 			tiles = append(tiles, &liveTile{key: key, size: len(data), checksum: write.Mutations[index].Info.Checksum, data: data})
 		}
 	}
-	stripes, _, err := j.relocator.writeStripes(tiles, device.CauseSeal, stripe.Immediate)
+	var stripes []*WrittenStripe
+	release, err := j.node.Budget.reserveSeal(int64(sumSizes(tiles)))
+	if err == nil {
+		stripes, _, err = j.relocator.writeStripes(tiles, device.CauseSeal, stripe.Immediate)
+		release()
+	}
 	if j.term.IsStopped() {
 		// Their nodes would find these orphans only later, and so would the write budget.
 		j.FinishDirectStripes(stripes, false)

@@ -169,8 +169,9 @@ func (r *Rebalancer) selectBatch(clusterMap *clustermap.Map) (holders []*state.S
 
 // isFunded reports whether leveling may write cost bytes.
 func (r *Rebalancer) isFunded(cost int64) bool {
-	totals := r.state.GetTotals()
-	return cost <= totals.GetCompactionBudget()-totals.GetSealedLiveBytes()/levelingReserveDivisor && r.runner.countRunning(jobCompaction) == 0
+	totals, allowance := r.state.GetTotals(), r.node.Budget.getAvailable()
+	return cost <= totals.GetCompactionBudget()-totals.GetSealedLiveBytes()/levelingReserveDivisor &&
+		(cost <= allowance.Bytes || allowance.IsLoadStopped) && r.runner.countRunning(jobCompaction) == 0
 }
 
 func (r *Rebalancer) startSteps(clusterMap *clustermap.Map, goal *clustermap.RebalanceGoal) {
@@ -185,14 +186,20 @@ func (r *Rebalancer) startSteps(clusterMap *clustermap.Map, goal *clustermap.Reb
 		r.node.rebalanceCount.Add(-1)
 		return
 	}
+	budgetedBytes := int64(0)
+	if isBudgeted {
+		budgetedBytes = cost
+	}
 	if goal == nil {
 		bytesPerSecond := levelingRate * clustermap.GetMeanCapacity(clusterMap.Nodes) / float64(len(clusterMap.Shards))
 		r.runner.postpone(jobRebalance, time.Duration(float64(cost)/bytesPerSecond*float64(time.Second)))
 	}
+	r.node.Budget.startJob(budgetedBytes)
 	r.runner.start(task{kind: jobRebalance, segments: listRecords(holders), run: func() error {
 		return r.term.RunWithoutHandover(func() error { return r.rebalanceSegments(holders, goal, isBudgeted) })
 	}, finish: func(err error) {
 		r.node.rebalanceCount.Add(-1)
+		r.node.Budget.finishJob(budgetedBytes)
 		if err != nil {
 			r.steps = append(r.steps, r.steps[:len(holders)]...)
 		}
@@ -239,6 +246,9 @@ func (r *Rebalancer) moveChunks(layout *segment.Layout, step rebalanceStep, isBu
 			return written, &state.ReplaceChunksOperation{Layout: written.Layout}, err
 		}
 		written, err := r.term.Stripes.Move(layout, step.moves, write, device.CauseLeveling)
+		if err == nil {
+			r.node.Budget.leveledBytes.Add(step.estimate.WrittenBytes)
+		}
 		return written, &state.MoveChunksOperation{Layout: written.Layout}, err
 	})
 }

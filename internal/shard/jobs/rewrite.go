@@ -67,6 +67,7 @@ func (r *relocator) rewriteTiles(sources []segmentTiles, cause device.Cause) err
 	if err != nil {
 		return err
 	}
+	r.node.Budget.restagedBytes.Add(int64(sumSizes(rest)))
 	return r.restageTiles(rest, cause)
 }
 

@@ -135,7 +135,7 @@ func (s *Sealer) scheduleSeal() {
 }
 
 func (s *Sealer) canStartPlan() bool {
-	return s.runner.canStart(jobSealPlan) && s.runner.canStart(jobSeal) && s.runner.countRunning(jobSeal) < maxSealJobs
+	return s.runner.canStart(jobSealPlan) && s.runner.canStart(jobSeal) && s.runner.countRunning(jobSeal) < s.getJobLimit()
 }
 
 // listUnselectedTiles returns the tiles of listTiles that no running seal has.
@@ -171,7 +171,7 @@ func (s *Sealer) planSeals(payloadIndexes []uint64, unselectedBytes int) error {
 	if errors.Is(s.runner.getLastError(jobSeal), chunkstore.ErrFull) && !slices.ContainsFunc(s.term.Maps.GetMap().Nodes, isNearlyFull) {
 		s.runner.clearLastError(jobSeal)
 	}
-	if maxSealJobs == 1 {
+	if s.getJobLimit() == 1 {
 		stripes = stripes[:min(len(stripes), 1)] // The next plan takes the others.
 	}
 	s.startSeals(stripes, added, limits, func() {})
@@ -182,7 +182,7 @@ func (s *Sealer) planSeals(payloadIndexes []uint64, unselectedBytes int) error {
 // The caller holds the runner's lock, and so does each job when it calls finishSeal.
 func (s *Sealer) startSeals(stripes [][]*liveTile, added sealSelections, limits stripeLimits, finishSeal func()) {
 	s.selections = append(s.selections, added[:len(stripes)]...)
-	isSequential := maxSealJobs == 1
+	isSequential := s.getJobLimit() == 1
 	var startJobs func(index int)
 	startJobs = func(index int) {
 		if index == len(stripes) {

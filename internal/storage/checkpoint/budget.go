@@ -5,6 +5,8 @@ import "time"
 const (
 	// Checkpoints may spend budgetShare of what seals leave of budgetRatio.
 	budgetRatio, budgetShare = 1.9, 0.75
+	// reservePercent of a turnover can be saved for runs although compaction has spent the shard's ledger.
+	reservePercent = 4
 	// minAllowance and allowanceRate, in bytes a second, let a shard of empty tiles have checkpoints.
 	minAllowance, allowanceRate = 64 << 10, 1 << 10
 )
@@ -24,14 +26,24 @@ type Usage struct {
 	IsLoadStopped bool
 }
 
+// Budget keeps seals and checkpoints together within the write budget of all time and of each turnover, even if keys
+// and attributes outweigh the tiles. The zero value is ready, and belongs to one term.
+type Budget struct {
+	previous Usage
+	// reserveBytes is what recent writes have earned for checkpoints, less recent runs.
+	reserveBytes int64
+}
+
 // GetAllowance returns the bytes that the next run may store.
-func (usage Usage) GetAllowance() int64 {
+func (b *Budget) GetAllowance(usage Usage) int64 {
 	computeEarned := func(logicalBytes int64) int64 {
 		return int64(budgetShare * max(budgetRatio-usage.SealCost, 0) * float64(logicalBytes))
 	}
+	b.reserveBytes += computeEarned(max(usage.LogicalBytes-b.previous.LogicalBytes, 0)) - (usage.SpentBytes - b.previous.SpentBytes)
+	b.reserveBytes, b.previous = min(b.reserveBytes, usage.TurnoverBytes*reservePercent/100), usage
 	fundedBytes := computeEarned(usage.LogicalBytes) - usage.SpentBytes
 	if !usage.IsLoadStopped {
-		fundedBytes = min(fundedBytes, usage.TurnoverBalance+computeEarned(usage.StagedBytes))
+		fundedBytes = min(fundedBytes, max(usage.TurnoverBalance+computeEarned(usage.StagedBytes), b.reserveBytes))
 	}
 	return max(fundedBytes, 0) + minAllowance + allowanceRate*int64(usage.Age/time.Second)
 }
