@@ -1,11 +1,13 @@
 # Sourced by the scripts that run checks concurrently.
 background_process_ids=()
 
-# run_step COMMAND... prints the command's duration and output in one piece when it has ended.
+# run_step COMMAND... prints the command's duration and output in one piece when it has ended. COMMAND is a program or a
+# function that uses only exported variables. After STRIPESEAL_STEP_TIMEOUT its process group is ended, and the status is 124.
 run_step() {
   local started_at=$SECONDS status=0 result=passed output_file
   output_file=$(mktemp)
-  "$@" >"$output_file" 2>&1 || status=$?
+  timeout --verbose --kill-after 30 "${STRIPESEAL_STEP_TIMEOUT:-40m}" bash -euo pipefail -c "$(declare -f)"'; "$@"' step "$@" \
+    </dev/null >"$output_file" 2>&1 || status=$?
   ((status == 0)) || result="FAILED with status $status"
   printf '\n== %s: %s in %d s\n%s\n' "$*" "$result" $((SECONDS - started_at)) "$(<"$output_file")"
   rm "$output_file"

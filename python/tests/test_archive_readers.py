@@ -40,7 +40,7 @@ def run_nginx(directory: Path, endpoint: str, version: str) -> Iterator[list[str
                     time.sleep(0.02)
             yield ["--unix-socket", socket_path]
         finally:
-            process.terminate()
+            process.kill()
 
 
 def list_members(body: bytes) -> list[str]:

@@ -48,7 +48,7 @@ def check_probe(directory: Path) -> None:
             connection.request("GET", "/")
             assert connection.getresponse().status == 200
         finally:
-            proxy.terminate()
+            proxy.kill()
 
 
 if __name__ == "__main__":

@@ -96,7 +96,7 @@ def start_proxies(endpoint: str, directory: Path) -> Iterator[dict[str, str]]:
     commands = [["nginx", "-e", "stderr", "-p", str(directory), "-c", "nginx.conf"], ["haproxy", "-f", "haproxy.cfg"]]
     with contextlib.ExitStack() as processes:
         for command in commands:
-            processes.callback(processes.enter_context(subprocess.Popen(command, cwd=directory)).terminate)
+            processes.callback(processes.enter_context(subprocess.Popen(command, cwd=directory)).kill)
         for port in (nginx_port, tcp_port, http_port):
             wait_for_listener(port)
         yield {
