@@ -151,6 +151,8 @@ func (d unopenedDisk) ReadFile(string) ([]byte, error)           { return nil, d
 func (d unopenedDisk) WriteFile(string, []byte) error            { return d.err }
 func (d unopenedDisk) GetCounters() device.Counters              { return d.counters }
 
+func (d unopenedDisk) GetLatency(device.Operation, time.Duration) time.Duration { return 0 }
+
 // minIndexCacheSize leaves each shard of the index's cache space for the filter of a table. A filter
 // that does not fit is read from the SSD for every key, and one batch then outlasts its timeout.
 const minIndexCacheSize = 32 << 20

@@ -139,10 +139,10 @@ func (c *confirmer) startRoundIfIdle() {
 // askBestFollowers asks live voters until they would make a quorum, and reports whether they do.
 func (c *confirmer) askBestFollowers(check *confirmation) bool {
 	table, tick := check.table, c.host.tick.Load()
-	for _, isLate := range [...]bool{false, true} {
+	for rank := range peerRankCount {
 		for _, index := range table.followerOrder {
 			p := table.peers[index]
-			if !table.isLive(index) || (p.isSendFailing.Load() || tick-p.lateConfirmTick.Load() < lateConfirmTicks) != isLate {
+			if !table.isLive(index) || p.getRank(p.isSendFailing.Load() || tick-p.lateConfirmTick.Load() < lateConfirmTicks) != rank {
 				continue
 			}
 			if check.askMember(index); table.hasQuorum(check.asked | table.self) {

@@ -109,6 +109,7 @@ func (r *replica) selectActiveFollowers(size int, limit int64, dataCountLimit in
 	const (
 		rankFast = iota
 		rankSlow
+		rankDemoted
 		rankFull
 		rankUnusable
 	)
@@ -121,6 +122,8 @@ func (r *replica) selectActiveFollowers(size int, limit int64, dataCountLimit in
 			ranks[index] = rankUnusable
 		case !f.peer.getSpace().hasCapacity(size, limit):
 			ranks[index] = rankFull
+		case f.peer.isDemoted.Load():
+			ranks[index] = rankDemoted
 		case f.isProbing || tick < f.slowTick || f.peer.isSendFailing.Load() || f.match < max(f.lateIndex, r.leader.recentCommits[caughtUpTicks-1]):
 			ranks[index] = rankSlow
 		default:
@@ -211,9 +214,9 @@ func (r *replica) hedgeAppends(now, delay time.Duration) {
 		hedgeTime = max(l.admissions[index].time, l.coded.lastCopyTime)
 	}
 	tick := r.host.tick.Load()
-	for _, isSlow := range [...]bool{false, true} {
+	for rank := range peerRankCount {
 		for _, f := range l.followers {
-			if f.isActive || f.isLearner() || !table.isLive(f.memberIndex) || (tick < f.slowTick) != isSlow {
+			if f.isActive || f.isLearner() || !table.isLive(f.memberIndex) || f.peer.getRank(tick < f.slowTick) != rank {
 				continue
 			}
 			if hedgeTime += delay; isAdmitted && now < hedgeTime {

@@ -121,7 +121,7 @@ func (h *Host) runTicker() {
 			knownMap = current
 			h.startIdentityRecord(current)
 			for _, p := range h.peers.list() {
-				p.updateAddress(current)
+				p.applyMap(current)
 			}
 		}
 		if now, period := h.scheduler.Now(), h.tick.period.Load(); now >= period.getEndTime() {

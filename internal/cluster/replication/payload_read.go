@@ -222,7 +222,7 @@ func (g *rangeGather) addPart(index int, part partRange) {
 	}
 }
 
-// listPayloadSources returns the live peers that may hold payloads, the last useful one first.
+// listPayloadSources returns the live peers that may hold payloads, the last useful one first and the demoted ones last.
 func (r *replica) listPayloadSources() (sources []*peer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -231,6 +231,7 @@ func (r *replica) listPayloadSources() (sources []*peer) {
 			sources = append(sources, p)
 		}
 	}
+	slices.SortStableFunc(sources, func(a, b *peer) int { return int(a.getRank(false) - b.getRank(false)) })
 	return sources
 }
 

@@ -41,6 +41,8 @@ type peer struct {
 	space              atomic.Uint64
 	isSendFailing      atomic.Bool
 	declinesLeadership atomic.Bool
+	// isDemoted is clustermap.Node.IsDemoted. No request waits for such a peer while others can replace it.
+	isDemoted atomic.Bool
 	// batchTick is when the last batch arrived. lastReceiveTick adds the ticks that the peer then skipped.
 	batchTick, lastReceiveTick atomic.Int64
 	// neededTick is when a replica of this node last depended on the peer.
@@ -71,14 +73,36 @@ func newPeer(host *Host, node clustermap.NodeID) *peer {
 	p.neededTick.Store(neverTick)
 	p.lateConfirmTick.Store(neverTick)
 	p.livenessTick.Store(host.tick.Load())
-	p.updateAddress(host.config.Maps.GetMap())
+	p.applyMap(host.config.Maps.GetMap())
 	return p
 }
 
-func (p *peer) updateAddress(current *clustermap.Map) {
+func (p *peer) applyMap(current *clustermap.Map) {
 	if current != nil && current.GetNode(p.node) != nil {
 		p.address.Store(new(current.GetNode(p.node).Address))
+		p.isDemoted.Store(current.IsDemoted(p.node))
 	}
+}
+
+// peerRank orders the peers that can answer a request, best first.
+type peerRank int
+
+const (
+	peerTimely peerRank = iota
+	peerLate
+	peerDemoted
+	peerRankCount
+)
+
+// getRank takes the caller's own evidence as isLate.
+func (p *peer) getRank(isLate bool) peerRank {
+	switch {
+	case p.isDemoted.Load():
+		return peerDemoted
+	case isLate:
+		return peerLate
+	}
+	return peerTimely
 }
 
 // offerAddress sets the address if none is known.
@@ -167,7 +191,7 @@ func (p *peer) acceptBatch(received *batch) bool {
 	if peerHeartbeat := &received.heartbeat; received.hasHeartbeat {
 		p.isReceivingFromThisNode = peerHeartbeat.hearsRecipient && peerHeartbeat.recipientPosition.bootID == p.host.boots.getCurrent().bootID
 		// A demoted peer may be unable to receive the map that says so.
-		declines := peerHeartbeat.declinesLeadership || p.host.config.Maps.GetMap().IsDemoted(p.node)
+		declines := peerHeartbeat.declinesLeadership || p.isDemoted.Load()
 		p.declinesLeadership.Store(declines || received.space.isSSDNearlyFull() && !p.host.getSpace().isSSDNearlyFull())
 		p.updateLiveness()
 	}

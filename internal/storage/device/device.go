@@ -2,7 +2,10 @@
 // bytes by device and cause, and can throttle, inject faults and lose unsynced writes.
 package device
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 // BlockSize is the unit of alignment and of byte counting.
 const BlockSize = 4096
@@ -72,6 +75,9 @@ type Disk interface {
 	WriteFile(name string, content []byte) error
 	// GetCounters returns the traffic so far. It does not block.
 	GetCounters() Counters
+	// GetLatency returns the median duration of the latest operations of one kind, or 0 if too few are recent. now is
+	// the time of the disk's scheduler. It does not block.
+	GetLatency(operation Operation, now time.Duration) time.Duration
 }
 
 // File is a file of fixed size.

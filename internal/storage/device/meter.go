@@ -31,6 +31,7 @@ type meter struct {
 	pending pendingOperations
 	// startedReadCount and finishedReadCount exclude probes.
 	startedReadCount, finishedReadCount atomic.Int64
+	latencies                           [operationCount]latencyWindow
 	// onWrite and onRead may be nil.
 	onWrite, onRead func()
 
@@ -98,6 +99,7 @@ func (m *meter) admit(scheduler sched.Scheduler, io request, perform func() erro
 	for m.isHung.Load() {
 		sched.Sleep(scheduler, hangPollInterval)
 	}
+	defer m.recordLatency(scheduler, io, scheduler.Now())
 	if delay := m.delay.Load(); delay > 0 {
 		sched.Sleep(scheduler, time.Duration(delay))
 	}

@@ -144,4 +144,5 @@ const (
 const (
 	MethodProbePeer     = 300 | Bulk          // padding -> the node's ID, padding
 	MethodProbeListener = 301 | NewConnection // as MethodProbePeer
+	MethodProbeLatency  = 302 | Bulk          // the sender's probe rate, padding -> as much padding
 )
