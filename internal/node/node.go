@@ -55,6 +55,7 @@ type Config struct {
 	WorkMemorySize int64
 	// These are described at shard.Config.
 	PayloadCacheSize, EntryCacheSize, SplitTileCount, SplitLoad int64
+	SegmentCacheCount                                           int
 	// These are described at replication.Config.
 	TruncationLogSize int64
 	SnapshotChunkSize int

@@ -32,12 +32,13 @@ func (n *Node) openChunkStore(sources *chunkSources, membership *control.Members
 		GetScrubPeriod: func() time.Duration {
 			return cmp.Or(n.Agent.GetMap().Settings.ScrubPeriod, config.ScrubPeriod)
 		},
-		FindOrphans:        n.Shards.FindOrphans,
-		IsRevoked:          n.Agent.IsRevoked,
-		OnEpochChange:      n.Agent.SendHeartbeat,
-		OnFillChange:       n.Agent.SendHeartbeat,
-		GetCheckpointShare: n.Shards.GetCheckpointQuota().GetCapacityShare,
-		OnFailure:          config.OnFailure,
+		GetReferencedDigest: n.Shards.GetReferencedDigest,
+		FindOrphans:         n.Shards.FindOrphans,
+		IsRevoked:           n.Agent.IsRevoked,
+		OnEpochChange:       n.Agent.SendHeartbeat,
+		OnFillChange:        n.Agent.SendHeartbeat,
+		GetCheckpointShare:  n.Shards.GetCheckpointQuota().GetCapacityShare,
+		OnFailure:           config.OnFailure,
 	})
 	if err != nil {
 		return fmt.Errorf("open the chunk store: %w", err)

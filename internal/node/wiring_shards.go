@@ -46,6 +46,7 @@ func (n *Node) createShardService(sources *chunkSources) {
 		Splits:                n.Agent,
 		PayloadCacheSize:      config.PayloadCacheSize,
 		EntryCacheSize:        config.EntryCacheSize,
+		SegmentCacheCount:     config.SegmentCacheCount,
 		SplitTileCount:        config.SplitTileCount,
 		SplitLoad:             config.SplitLoad,
 		Objects:               n.collector,

@@ -67,6 +67,7 @@ func (s *Service) addHandlers() {
 	handle(s, rpc.MethodFindDirectory, getLeader, (*leader).findDirectory)
 	handle(s, rpc.MethodChangeCatalog, getLeader, (*leader).changeCatalog)
 	handle(s, rpc.MethodFindOrphans, getLeader, (*leader).serveOrphanQuery)
+	handle(s, rpc.MethodGetReferencedDigest, getLeader, serveDigestQuery)
 	handle(s, rpc.MethodSplitStep, getLeader, (*leader).serveSplitStep)
 	handle(s, rpc.MethodImport, getLeader, (*leader).serveImport)
 	handle(s, rpc.MethodGetLayouts, getLeader, (*leader).getLayouts)
@@ -230,6 +231,17 @@ func (l *leader) purge(sender caller, request *protocol.PurgeRequest) (codec.Enc
 // serveOrphanQuery serves MethodFindOrphans.
 func (l *leader) serveOrphanQuery(_ caller, query *jobs.OrphanQuery) (codec.Encodable, error) {
 	return l.jobs.Reclaimer.FindOrphans(query)
+}
+
+// serveDigestQuery serves MethodGetReferencedDigest.
+func serveDigestQuery(l *leader, _ caller, query *jobs.DigestQuery) (codec.Encodable, error) {
+	digest, err := l.jobs.Reclaimer.GetReferencedDigest(query)
+	return rawResponse(digest.Append(nil)), err
+}
+
+// GetReferencedDigest is that of chunkstore.Config.
+func (s *Service) GetReferencedDigest(shard clustermap.ShardID) (chunkstore.Digest, error) {
+	return jobs.QueryReferencedDigest(s.Router, shard, s.NodeID)
 }
 
 // emptyRequest is a request without fields.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/router"
@@ -22,4 +23,13 @@ func FetchLayout(ctx context.Context, shards *router.Router, id chunkstore.Segme
 		return nil, wire.ErrMalformed
 	}
 	return layouts[0], nil
+}
+
+// VerifySegments calls state.SegmentView.Verify for each leader. A follower's records may be those of a snapshot that
+// it has yet to load.
+func (s *Service) VerifySegments() (err error) {
+	for _, current := range s.listLeaders() {
+		err = errors.Join(err, current.term.State.GetSegments().Verify())
+	}
+	return err
 }

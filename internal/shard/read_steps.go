@@ -7,6 +7,7 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
@@ -158,6 +159,40 @@ func (c *readCall) loadEntries() (err error) {
 	return err
 }
 
+// findLayouts sets the reads of the sealed tiles whose segments still exist.
+func (c *readCall) findLayouts() error {
+	view := c.leader.term.State
+	if c.mayBlock {
+		view.RLock()
+	} else if c.contentSize > maxInlineContentSize || !view.TryRLock() {
+		return errMustBlock
+	}
+	var missingIndexes []int
+	var missingIDs []chunkstore.SegmentID
+	for index := range c.listUnfinished {
+		id := c.states[index].entry.Location.Segment
+		holder, isKnown := view.GetSegments().FindLoaded(id)
+		if c.setLayout(index, holder); !isKnown {
+			missingIndexes, missingIDs = append(missingIndexes, index), append(missingIDs, id)
+		}
+	}
+	view.RUnlock()
+	if len(missingIDs) == 0 {
+		return nil
+	}
+	if !c.mayBlock {
+		return errMustBlock
+	}
+	return c.leader.jobs.VisitSegments(missingIDs, func(position int, holder *state.Segment) { c.setLayout(missingIndexes[position], holder) })
+}
+
+// setLayout sets the read of the tile at index, unless holder is nil.
+func (c *readCall) setLayout(index int, holder *state.Segment) {
+	if read, entry := &c.tiles[index], c.states[index].entry; holder != nil {
+		*read = stripe.TileRead{Key: read.Key, Layout: holder.Layout, Offset: entry.Location.Offset, Size: entry.Info.Size, Checksum: entry.Info.Checksum}
+	}
+}
+
 // readCached takes the contents that are in memory.
 func (c *readCall) readCached() error {
 	term := c.leader.term
@@ -165,18 +200,9 @@ func (c *readCall) readCached() error {
 		c.tiles[index] = stripe.TileRead{Key: c.tiles[index].Key}
 	}
 	if c.contentCount > 0 {
-		if c.mayBlock {
-			term.State.RLock()
-		} else if c.contentSize > maxInlineContentSize || !term.State.TryRLock() {
-			return errMustBlock
+		if err := c.findLayouts(); err != nil {
+			return err
 		}
-		for index := range c.listUnfinished {
-			read, entry := &c.tiles[index], c.states[index].entry
-			if holder := term.State.FindSegment(entry.Location.Segment); holder != nil {
-				*read = stripe.TileRead{Key: read.Key, Layout: holder.Layout, Offset: entry.Location.Offset, Size: entry.Info.Size, Checksum: entry.Info.Checksum}
-			}
-		}
-		term.State.RUnlock()
 	}
 	term.Stripes.ReadCached(c.account.reader, c.tiles)
 	for index := range c.listUnfinished {

@@ -9,12 +9,12 @@ import (
 // RebalanceEstimate is the work of a rebalance.
 type RebalanceEstimate = jobs.RebalanceEstimate
 
-// EstimateRebalance returns the work for each shard that this node leads.
+// EstimateRebalance returns the work for each shard that this node leads and can read.
 func (s *Service) EstimateRebalance(goal clustermap.RebalanceGoal) map[clustermap.ShardID]RebalanceEstimate {
 	estimates := map[clustermap.ShardID]RebalanceEstimate{}
 	for _, current := range s.listLeaders() {
-		if !current.term.State.IsImporting() {
-			estimates[current.term.ID] = current.jobs.Rebalancer.Estimate(goal)
+		if estimate, err := current.jobs.Rebalancer.Estimate(goal); err == nil && !current.term.State.IsImporting() {
+			estimates[current.term.ID] = estimate
 		}
 	}
 	return estimates

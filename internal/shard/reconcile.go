@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -80,16 +81,9 @@ func (l *leader) serveReconcile(_ caller, request *reconcileRequest) (codec.Enco
 func (l *leader) findSegments(_ caller, query *jobs.SegmentIDs) (codec.Encodable, error) {
 	var response rawResponse
 	err := l.term.ReadConfirmed(func() error {
-		l.term.State.RLock()
-		defer l.term.State.RUnlock()
-		for _, id := range *query {
-			var owner clustermap.ShardID
-			if found := l.term.State.FindSegment(id); found != nil {
-				owner = found.OwnerShard
-			}
-			response = wire.AppendUvarint(response, owner)
-		}
-		return nil
+		return l.jobs.VisitSegments(*query, func(_ int, found *state.Segment) {
+			response = wire.AppendUvarint(response, cmp.Or(found, &state.Segment{}).OwnerShard)
+		})
 	})
 	return response, err
 }

@@ -122,6 +122,7 @@ func (r *shardReplica) StopLeading() {
 		previous.term.Stop()
 		previous.reader.waiting.failAll()
 		r.state.GetHistory().ReleaseIndexes()
+		r.state.GetSegments().ReleasePlacements()
 	}
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"strings"
 
 	"stripeseal/internal/base/tile"
@@ -80,7 +81,7 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 	}
 	if request.HasLocations && (tile.IsInternalBucket(request.Bucket) || request.Bucket == tile.AuditBucket) {
 		for _, page := range response.Pages {
-			r.jobs.MarkLostItems(page.Items)
+			err = cmp.Or(err, r.jobs.MarkLostItems(page.Items))
 		}
 	}
 	return response, err

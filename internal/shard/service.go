@@ -75,6 +75,8 @@ type Config struct {
 	PayloadCacheSize int64
 	// EntryCacheSize is the memory for the index entries that leaders have recently read, in bytes.
 	EntryCacheSize int64
+	// SegmentCacheCount, unless 0, is that of each state.Machine.
+	SegmentCacheCount int
 
 	// Splits is nil if shards never split.
 	Splits jobs.SplitRegistry
@@ -146,6 +148,7 @@ func (s *Service) GetSpans(shard clustermap.Shard) []kv.Span {
 // NewStateMachine implements replication.Application.
 func (s *Service) NewStateMachine(shard clustermap.Shard, replica replication.Replica) replication.StateMachine {
 	hosted := &shardReplica{service: s, id: shard.ID, raft: replica, machine: state.NewMachine(s.Scheduler, s.Store, shard)}
+	hosted.machine.SegmentCacheCount = cmp.Or(s.SegmentCacheCount, state.DefaultSegmentCacheCount)
 	hosted.state = hosted.machine.GetView()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -212,6 +215,10 @@ func (s *Service) runScheduler() {
 				sample.Leaders = append(sample.Leaders, current.term.State)
 			}
 			s.jobs.Budget.Update(s.shared, s.Store, sample)
+			racks := state.NewRacks(clusterMap.Nodes)
+			for _, view := range sample.Replicas {
+				view.GetSegments().SetRacks(racks)
+			}
 		}
 		jobSets := make([]*jobs.Set, len(leaders))
 		for index, current := range leaders {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
@@ -32,9 +33,11 @@ func (l *leader) serveSplitStep(_ caller, step *state.SplitOperation) (codec.Enc
 		return references, l.term.ReadConfirmed(func() error { return jobs.DropRecords(l.term, tileindex.AllKeys, current.Attempt) })
 	case step.Step == state.StepBarrier:
 		return &references, l.term.ReadConfirmed(func() error {
-			l.term.State.RLock()
-			defer l.term.State.RUnlock()
-			for _, referenced := range l.term.State.SelectSegments(func(candidate *state.Segment) bool { return candidate.LiveBytes > 0 }) {
+			live, err := l.term.State.GetSegments().SelectAll(func(candidate *state.Segment) bool { return candidate.LiveBytes > 0 })
+			if err != nil {
+				return err
+			}
+			for _, referenced := range live {
 				references = append(references, state.SegmentReference{Segment: referenced.Layout.ID, ReferencingShard: l.term.ID, Bytes: referenced.LiveBytes})
 			}
 			if l.term.State.GetRangeState().Attempt != current.Attempt {
@@ -89,15 +92,14 @@ func (l layoutList) Encode() [][]byte { return [][]byte{codec.AppendSlice(nil, l
 func (l *leader) getLayouts(_ caller, query *jobs.SegmentIDs) (codec.Encodable, error) {
 	layouts := make(layoutList, len(*query))
 	return layouts, l.term.ReadConfirmed(func() error {
-		l.term.State.RLock()
-		defer l.term.State.RUnlock()
-		for index, id := range *query {
-			holder := l.term.State.FindSegment(id)
-			if holder == nil {
-				return protocol.NewError(protocol.StatusInvalid, "shard %d has no segment %v", l.term.ID, id)
+		err := l.jobs.VisitSegments(*query, func(index int, holder *state.Segment) {
+			if holder != nil {
+				layouts[index] = holder.Layout
 			}
-			layouts[index] = holder.Layout
+		})
+		if index := slices.Index(layouts, nil); err == nil && index >= 0 {
+			return protocol.NewError(protocol.StatusInvalid, "shard %d has no segment %v", l.term.ID, (*query)[index])
 		}
-		return nil
+		return err
 	})
 }

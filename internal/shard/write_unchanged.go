@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"stripeseal/internal/base/tile"
@@ -28,7 +29,7 @@ func (w *tileWriter) checkUnchangedPuts(request *protocol.WriteRequest, outcomes
 			items[position] = newItem(key, tileindex.ReadRecord(reader, tile.NewRoutingKey(request.Bucket, key)).Entry)
 		}
 	})
-	w.jobs.MarkLostItems(items)
+	indexError = cmp.Or(indexError, w.jobs.MarkLostItems(items))
 	outcomes = slices.Clone(outcomes)
 	for position, index := range indexes {
 		item := &items[position]

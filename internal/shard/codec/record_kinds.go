@@ -22,6 +22,7 @@ const (
 	CheckpointRecordKind   = 0xc0 // 'a': log indexes of the last changes; 'm': bytes spent, checkpoint.Manifest
 
 	// Feature level 3.
+	SegmentSummaryRecordKind = 0xc4 // see state/segment_store.go: totals, digests and classes of a large shard's segments
 	SlideHeaderRecordKind    = 0xd0 // none: tileindex.SlideStatus, the migration's cursor, recent small localities
 	SlideRecordKind          = 0xd1 // locality: tileindex.Slide
 	SlidePartitionRecordKind = 0xd2 // locality, rest of the first key: tileindex.Partition
@@ -52,6 +53,7 @@ var recordFormats = [256]struct {
 	BucketUsageRecordKind:  {"bucket usage record", RecordVersion1},
 	CheckpointRecordKind:   {"checkpoint record", RecordVersion1},
 
+	SegmentSummaryRecordKind: {"segment summary record", RecordVersion1},
 	SlideHeaderRecordKind:    {"slide header", RecordVersion1},
 	SlideRecordKind:          {"slide record", RecordVersion1},
 	SlidePartitionRecordKind: {"slide partition record", RecordVersion1},

@@ -145,21 +145,19 @@ func (j *Set) adoptOrphans(broken map[chunkstore.SegmentID]*brokenSegment, clust
 	if err != nil {
 		return err
 	}
-	ids, known := inventory.ListSegments(), map[chunkstore.SegmentID]state.Segment{}
-	j.runner.lockShared()
-	ids = slices.DeleteFunc(ids, func(id chunkstore.SegmentID) bool {
-		holder := j.state.FindSegment(id)
+	listed, known := inventory.ListSegments(), map[chunkstore.SegmentID]state.Segment{}
+	var ids []chunkstore.SegmentID
+	err = j.VisitSegments(listed, func(index int, holder *state.Segment) {
+		id := listed[index]
 		if !isOfEarlierGeneration(id, j.term) || broken[id] != nil || holder != nil && holder.LiveBytes >= holder.Layout.TileBytes {
-			return true
+			return
 		}
-		if holder != nil {
+		if ids = append(ids, id); holder != nil {
 			known[id] = *holder
 		}
-		return false
 	})
-	j.runner.unlockShared()
-	if len(ids) == 0 {
-		return nil
+	if err != nil || len(ids) == 0 {
+		return err
 	}
 	candidates, err := j.listBrokenTiles(broken)
 	candidateKeys := candidates.listKeys()
@@ -282,9 +280,13 @@ func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.Segmen
 	longest := slices.MaxFunc(adopted.tiles, func(a, b *liveTile) int { return len(a.key) - len(b.key) })
 	return j.runWithAdoptionLock(func() error {
 		j.runner.lockShared()
-		adopted.isRecorded = j.state.FindSegment(id) != nil
+		holder, err := j.state.FindSegment(id)
 		j.runner.unlockShared()
-		_, err := j.relocator.commitMoves(adopted, device.CauseRepair, maxAdoptionEntrySize/(len(longest.key)+maxMoveOverhead))
+		if err != nil {
+			return err
+		}
+		adopted.isRecorded = holder != nil
+		_, err = j.relocator.commitMoves(adopted, device.CauseRepair, maxAdoptionEntrySize/(len(longest.key)+maxMoveOverhead))
 		return err
 	})
 }

@@ -310,7 +310,7 @@ func (c *Checkpointer) isNextRunLate() bool {
 
 // requestBase replaces all parts, because one cannot be repaired or must be rewritten. The caller holds the runner's lock.
 func (c *Checkpointer) requestBase(part chunkstore.SegmentID) {
-	if current := c.state.FindSegment(part); current != nil && current.LiveBytes > 0 && c.runner.countRunning(jobCheckpoint) == 0 {
+	if current, _ := c.state.GetSegments().FindLoaded(part); current != nil && current.LiveBytes > 0 && c.runner.countRunning(jobCheckpoint) == 0 {
 		c.needsBase = true
 	}
 }

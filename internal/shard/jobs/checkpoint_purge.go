@@ -27,7 +27,7 @@ func (c *Checkpointer) purgeCheckpoint(target purgeTarget) (dead []chunkstore.Se
 	}
 	c.state.RLock()
 	defer c.state.RUnlock()
-	for _, part := range c.state.SelectSegments(func(candidate *state.Segment) bool {
+	for _, part := range state.SelectSegments(c.state.GetSegments().VisitResident, func(candidate *state.Segment) bool {
 		return checkpoint.IsPart(candidate.Layout.ID) && candidate.LiveBytes == 0
 	}) {
 		dead = append(dead, part.Layout.ID)

@@ -309,7 +309,7 @@ func (e *environment) visitRuns(runs []checkpoint.Run, cause device.Cause, visit
 	layouts := map[checkpoint.PartID]*segment.Layout{}
 	if len(runs) > 0 {
 		e.state.RLock()
-		for candidate := range e.state.VisitSegments {
+		for candidate := range e.state.GetSegments().VisitResident {
 			if checkpoint.IsPart(candidate.Layout.ID) {
 				layouts[checkpoint.GetPartID(candidate.Layout.ID)] = candidate.Layout
 			}

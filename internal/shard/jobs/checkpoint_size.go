@@ -49,15 +49,6 @@ func (s *checkpointSizer) finishSample(sample baseSample, baseBytes int64) {
 	s.last, s.inheritedErrorBytes, s.isStarted = sample, 0, true
 }
 
-func (s *checkpointSizer) sumChainBytes() (total int64) {
-	for part := range s.state.VisitSegments {
-		if checkpoint.IsPart(part.Layout.ID) && part.LiveBytes > 0 {
-			total += int64(part.Layout.GetStoredBytes())
-		}
-	}
-	return total
-}
-
 // getMaxErrorBytes bounds the change of a base's size since the last sample.
 func (s *checkpointSizer) getMaxErrorBytes() int64 {
 	return s.inheritedErrorBytes + maxStripeCost*(s.state.GetKeyLog().GetChangedBytes()-s.last.changedBytes)
@@ -67,7 +58,7 @@ func (s *checkpointSizer) getMaxErrorBytes() int64 {
 func (s *checkpointSizer) estimateSize() checkpointSize {
 	addedCount := max(s.state.GetTotals().TileCount-s.last.tileCount, 0)
 	addedBytes := min(s.last.baseBytes/max(s.last.tileCount, 1)*addedCount, s.getMaxErrorBytes(), s.last.baseBytes)
-	return checkpointSize{chainBytes: s.sumChainBytes(), baseBytes: s.last.baseBytes + addedBytes}
+	return checkpointSize{chainBytes: s.state.GetSegments().GetTotals().CheckpointBytes, baseBytes: s.last.baseBytes + addedBytes}
 }
 
 // getSlackBytes returns by how much the shard's checkpoints may exceed their quota. In a full cluster it is the
@@ -82,7 +73,7 @@ func (s *checkpointSizer) getSlackBytes(clusterMap *clustermap.Map) int64 {
 func (s *checkpointSizer) scheduleMeasurement(clusterMap *clustermap.Map) {
 	sample := s.startSample()
 	if !s.isStarted {
-		s.finishSample(sample, s.sumChainBytes())
+		s.finishSample(sample, s.state.GetSegments().GetTotals().CheckpointBytes)
 		missingCount := sample.tileCount - s.state.GetCheckpointStatus().Manifest.CountRecords()
 		s.inheritedErrorBytes = s.last.baseBytes + maxStripeCost*maxRecordSize*max(missingCount, 0)
 	}

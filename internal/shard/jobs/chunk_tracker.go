@@ -1,11 +1,14 @@
 package jobs
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/segment"
 	"stripeseal/internal/storage/stripe"
@@ -17,8 +20,13 @@ type chunkTracker struct {
 	*environment
 	// mayNeedRepair means that chunks are lost or unverified. The runner's lock guards it.
 	mayNeedRepair bool
-	// presence is indexed by position.
-	presence map[chunkstore.SegmentID][]chunkPresence
+	// needsPlacements means that a job or a report has asked for the state.PlacementIndex.
+	needsPlacements atomic.Bool
+	nodes           map[clustermap.NodeID]*nodePresence
+	// notedIndex is the last log index whose changes of layouts nodes has.
+	notedIndex uint64
+	// removedChunks has the chunks that have left their layouts during the running survey. It is nil without one.
+	removedChunks map[locatedChunk]bool
 	// unsalvageableBytes is the live bytes that a broken segment had when a tile was last found on its lost chunks.
 	unsalvageableBytes map[chunkstore.SegmentID]int
 	// unreferencedCopies has the intact chunks that orphan sweeps have found at positions whose chunk is not confirmed.
@@ -28,24 +36,118 @@ type chunkTracker struct {
 
 func newChunkTracker(e *environment) *chunkTracker {
 	return &chunkTracker{
-		environment: e, presence: map[chunkstore.SegmentID][]chunkPresence{}, unsalvageableBytes: map[chunkstore.SegmentID]int{},
+		environment: e, nodes: map[clustermap.NodeID]*nodePresence{}, unsalvageableBytes: map[chunkstore.SegmentID]int{},
 		unreferencedCopies: map[chunkstore.SegmentID][]stripe.ChunkCopy{}, backoffs: map[chunkstore.SegmentID]segmentBackoff{},
 	}
 }
 
-// forgetSegment needs the runner's lock.
-func (c *chunkTracker) forgetSegment(id chunkstore.SegmentID) {
-	delete(c.presence, id)
-	delete(c.unsalvageableBytes, id)
-	delete(c.unreferencedCopies, id)
-	delete(c.backoffs, id)
+// startTerm precedes the first apply of the term.
+func (c *chunkTracker) startTerm() {
+	c.runner.lock()
+	c.noteLayoutChanges(nil)
+	isPaged := c.state.GetSegments().IsPaged()
+	c.runner.unlock()
+	if !isPaged {
+		_ = c.state.GetSegments().LoadPlacements() // It reads nothing, so it cannot fail.
+	}
 }
 
-// chunkPresence is a node's answer about one chunk. It holds until the node's storage epoch changes.
+// noteLayoutChanges follows each apply. A new chunk is unverified. The caller holds the runner's lock.
+func (c *chunkTracker) noteLayoutChanges(changes []state.LayoutChange) {
+	c.notedIndex = c.state.GetSegments().GetLastRepairIndex()
+	for _, change := range changes {
+		for _, removed := range listChangedChunks(change, change.Before) {
+			delete(c.getNodePresence(removed.node).exceptions, removed.id)
+			if c.removedChunks != nil {
+				c.removedChunks[removed] = true
+			}
+		}
+		for _, added := range listChangedChunks(change, change.After) {
+			c.getNodePresence(added.node).setPresence(added.id, chunkPresence{})
+		}
+		if change.After == nil {
+			delete(c.unsalvageableBytes, change.Before.ID)
+			delete(c.unreferencedCopies, change.Before.ID)
+			delete(c.backoffs, change.Before.ID)
+		}
+	}
+}
+
+// listChangedChunks returns the chunks that layout has, and the other layout of change lacks.
+func listChangedChunks(change state.LayoutChange, layout *segment.Layout) (changed []locatedChunk) {
+	if layout == nil {
+		return nil
+	}
+	for position, chunk := range layout.Chunks {
+		if !change.HasSameChunk(position) {
+			changed = append(changed, locatedChunk{chunk.Node, layout.GetChunkID(position)})
+		}
+	}
+	return changed
+}
+
+// chunkPresence is a node's answer about one chunk. It holds until the node's storage epoch changes. The zero value
+// is no answer.
 type chunkPresence struct {
 	storageEpoch uint64
-	write        chunkstore.WriteID
 	isMissing    bool
+}
+
+func (p chunkPresence) isCurrent(node *clustermap.Node) bool {
+	return p.storageEpoch != 0 && p.storageEpoch == node.StorageEpoch
+}
+
+// nodePresence is all answers of one node.
+type nodePresence struct {
+	// In surveyedEpoch, unless that is 0, the node has held all chunks that are not in exceptions.
+	surveyedEpoch uint64
+	exceptions    map[chunkstore.ChunkID]chunkPresence
+}
+
+func (n *nodePresence) isSurveyed(node *clustermap.Node) bool {
+	return chunkPresence{storageEpoch: n.surveyedEpoch}.isCurrent(node)
+}
+
+// implies reports whether a chunk with presence needs no exception.
+func (n *nodePresence) implies(presence chunkPresence) bool {
+	return n.surveyedEpoch != 0 && presence == chunkPresence{storageEpoch: n.surveyedEpoch}
+}
+
+func (n *nodePresence) getPresence(id chunkstore.ChunkID) chunkPresence {
+	if presence, isException := n.exceptions[id]; isException {
+		return presence
+	}
+	return chunkPresence{storageEpoch: n.surveyedEpoch}
+}
+
+// setPresence takes a chunk that a layout has on the node.
+func (n *nodePresence) setPresence(id chunkstore.ChunkID, presence chunkPresence) {
+	switch {
+	case n.implies(presence):
+		delete(n.exceptions, id)
+	case n.exceptions == nil:
+		n.exceptions = map[chunkstore.ChunkID]chunkPresence{id: presence}
+	default:
+		n.exceptions[id] = presence
+	}
+	if len(n.exceptions) == 0 {
+		n.exceptions = nil // A map never shrinks.
+	}
+}
+
+// noPresence is that of a node without answers. It never changes.
+var noPresence nodePresence
+
+// findNodePresence is getNodePresence for a caller that only reads, and may share the runner's lock.
+func (c *chunkTracker) findNodePresence(id clustermap.NodeID) *nodePresence {
+	return cmp.Or(c.nodes[id], &noPresence)
+}
+
+func (c *chunkTracker) getNodePresence(id clustermap.NodeID) *nodePresence {
+	if c.nodes[id] == nil {
+		c.nodes[id] = &nodePresence{}
+	}
+	return c.nodes[id]
 }
 
 // chunkHealth is the state of a chunk, as far as the leader knows.
@@ -62,14 +164,14 @@ const (
 	chunkLost
 )
 
-func getChunkHealth(chunk segment.Chunk, known chunkPresence, clusterMap *clustermap.Map) chunkHealth {
-	node := clusterMap.GetNode(chunk.Node)
+// getChunkHealth takes nil for a node that is newer than the map.
+func getChunkHealth(node *clustermap.Node, known chunkPresence) chunkHealth {
 	switch {
 	case isLostOrRemoved(node):
 		return chunkLost
 	case node == nil || node.State != clustermap.NodeUp:
 		return chunkOffline
-	case known.storageEpoch != node.StorageEpoch || known.write != chunk.Write:
+	case !known.isCurrent(node):
 		return chunkUnverified
 	case known.isMissing:
 		return chunkLost
@@ -81,26 +183,26 @@ func getChunkHealth(chunk segment.Chunk, known chunkPresence, clusterMap *cluste
 
 // visitChunks calls visit with the health of each chunk of a segment. The caller holds the runner's lock.
 func (c *chunkTracker) visitChunks(layout *segment.Layout, clusterMap *clustermap.Map, visit func(position int, health chunkHealth)) {
-	presence := c.presence[layout.ID]
 	for position, chunk := range layout.Chunks {
-		var known chunkPresence
-		if presence != nil {
-			known = presence[position]
-		}
-		visit(position, getChunkHealth(chunk, known, clusterMap))
+		visit(position, getChunkHealth(clusterMap.GetNode(chunk.Node), c.findNodePresence(chunk.Node).getPresence(layout.GetChunkID(position))))
 	}
 }
 
-// setPresence records an answer about a chunk, if its segment refers to it. The caller holds the runner's lock.
-func (c *chunkTracker) setPresence(id chunkstore.ChunkID, storageEpoch uint64, isMissing bool) {
-	holder := c.state.FindSegment(id.Segment)
-	if holder == nil || holder.Layout.Chunks[id.Position].Write != id.Write {
-		return
+// isBeingWritten reports that a task has yet to call recordPresence for id. The caller holds the runner's lock.
+func (c *chunkTracker) isBeingWritten(id chunkstore.ChunkID) bool {
+	return id.Segment.Shard == c.term.ID && c.locks.isOpen(id.Write)
+}
+
+// setPresence records an answer of node about a chunk, if its segment refers to it. The caller holds the runner's lock.
+func (c *chunkTracker) setPresence(node clustermap.NodeID, id chunkstore.ChunkID, presence chunkPresence) {
+	known := c.getNodePresence(node)
+	if _, isException := known.exceptions[id]; !isException {
+		// After a failed read, the answer is only forgotten.
+		if holder, _ := c.state.FindSegment(id.Segment); holder == nil || holder.Layout.GetChunkID(int(id.Position)) != id {
+			return
+		}
 	}
-	if c.presence[id.Segment] == nil {
-		c.presence[id.Segment] = make([]chunkPresence, len(holder.Layout.Chunks))
-	}
-	c.presence[id.Segment][id.Position] = chunkPresence{storageEpoch: storageEpoch, write: id.Write, isMissing: isMissing}
+	known.setPresence(id, presence)
 }
 
 // recordPresence records the chunks that write has just stored.
@@ -110,7 +212,7 @@ func (c *chunkTracker) recordPresence(written stripe.Written, write chunkstore.W
 	delete(c.backoffs, written.Layout.ID)
 	for position, chunk := range written.Layout.Chunks {
 		if chunk.Write == write {
-			c.setPresence(written.Layout.GetChunkID(position), written.StorageEpochs[chunk.Node], false)
+			c.setPresence(chunk.Node, written.Layout.GetChunkID(position), chunkPresence{storageEpoch: written.StorageEpochs[chunk.Node]})
 		}
 	}
 }
@@ -123,11 +225,9 @@ func (c *chunkTracker) queryChunkPresence(unverified chunksByNode) {
 		}
 		c.runner.lock()
 		defer c.runner.unlock()
-		for _, id := range ids {
-			c.setPresence(id, storageEpoch, false)
-		}
-		for _, index := range missing {
-			c.setPresence(ids[index], storageEpoch, true)
+		for index, id := range ids {
+			_, isMissing := slices.BinarySearch(missing, index)
+			c.setPresence(node.ID, id, chunkPresence{storageEpoch: storageEpoch, isMissing: isMissing})
 		}
 		return nil
 	})

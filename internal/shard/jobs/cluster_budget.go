@@ -14,9 +14,7 @@ import (
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/storage/kv"
-	"stripeseal/internal/storage/segment"
 )
 
 const (
@@ -176,16 +174,12 @@ func sumLogicalWritten(replicas []state.View) (total int64) {
 
 func measureSegments(replicas []state.View, maxChunkSize int) (totals compaction.SegmentTotals) {
 	visitViews(replicas, func(view state.View) {
-		for counted := range view.VisitSegments {
-			if checkpoint.IsPart(counted.Layout.ID) {
-				continue
-			}
-			totals.TileBytes += int64(counted.AttributedBytes)
-			totals.LiveBytes += int64(counted.LiveBytes)
-			totals.StoredBytes += int64(counted.GetAttributedPart(counted.Layout.GetStoredBytes()))
-			if maxChunkSize >= minExt4ChunkSize {
-				totals.FileSystemBytes += int64(counted.GetAttributedPart(counted.Layout.GetWidth() * segment.ChunkSyncCost))
-			}
+		counted := view.GetSegments().GetTotals()
+		totals.TileBytes += counted.AttributedBytes
+		totals.LiveBytes += counted.LiveBytes
+		totals.StoredBytes += counted.AttributedStoredBytes
+		if maxChunkSize >= minExt4ChunkSize {
+			totals.FileSystemBytes += counted.AttributedSyncBytes
 		}
 	})
 	return totals

@@ -72,8 +72,14 @@ func (c *compactor) startCompaction(victims []*state.Segment, cause device.Cause
 }
 
 func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment, device.Cause) {
-	segments := c.state.SelectSegments(func(candidate *state.Segment) bool {
-		return candidate.LiveBytes > 0 && candidate.LiveBytes < candidate.AttributedBytes && c.locks.isIdle(candidate) && c.chunks.getBackoff(candidate.Layout.ID) == 0
+	if c.state.GetSegments().GetTotals().BacklogBytes == 0 && !c.capacity.isUnderPressure(clusterMap) {
+		return nil, 0
+	}
+	if c.state.GetSegments().NeedsCandidates() && c.runner.canStart(jobCandidateLoad) {
+		c.runner.start(task{kind: jobCandidateLoad, run: c.state.GetSegments().LoadCandidates})
+	}
+	segments := state.SelectSegments(c.state.GetSegments().VisitCandidates, func(candidate *state.Segment) bool {
+		return c.locks.isIdle(candidate) && c.chunks.getBackoff(candidate.Layout.ID) == 0
 	})
 	if len(segments) == 0 {
 		return nil, 0

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -21,8 +22,8 @@ import (
 // the shard that has sealed the segments chooses for all, one stripe of live tiles at a time.
 
 const (
-	// sharedSampleCount bounds the segments whose live bytes one choice asks for.
-	sharedSampleCount = 1024
+	// One choice reads pages of segments until it has sharedSampleCount shared ones, or maxSharedSearchCount of any kind.
+	sharedSampleCount, maxSharedSearchCount = 1024, 8192
 	// sharedIdleDelay is the pause while there is no victim.
 	sharedIdleDelay = 2 * time.Second
 	// evacuationTimeout keeps victims that a shard cannot rewrite from excluding all others.
@@ -82,6 +83,8 @@ type sharedCompactor struct {
 	// victims are evacuated until deadline. Only the running task uses these.
 	victims  SegmentIDs
 	deadline time.Duration
+	// unsampled is where the next sample starts.
+	unsampled state.SegmentRange
 }
 
 // CompactShared serves MethodCompactShared. It does not wait for the compaction, and a repeated request is harmless.
@@ -122,25 +125,35 @@ func (s *sharedCompactor) advanceCompaction() (err error) {
 	return err
 }
 
-// sampleSegments returns a random run of the shared segments that this shard has sealed.
-func (s *sharedCompactor) sampleSegments() (ids SegmentIDs, candidates []compaction.Candidate) {
+// sampleSegments returns the next run of the shared segments that this shard has sealed.
+func (s *sharedCompactor) sampleSegments() (ids SegmentIDs, candidates []compaction.Candidate, err error) {
+	var segments []*state.Segment
+	rest := &s.unsampled
+	for readCount := 0; rest != nil && len(segments) < sharedSampleCount && readCount < maxSharedSearchCount; {
+		var page []*state.Segment
+		if page, rest, err = s.state.GetSegments().ReadPage(*rest); err != nil {
+			return nil, nil, err
+		}
+		readCount += len(page)
+		segments = append(segments, slices.DeleteFunc(page, func(read *state.Segment) bool { return !read.IsShared() || read.OwnerShard != 0 })...)
+	}
+	s.unsampled = *cmp.Or(rest, &state.SegmentRange{})
+	slices.SortFunc(segments, state.CompareSegments)
 	s.runner.lockShared()
 	defer s.runner.unlockShared()
-	segments := s.state.SelectSegments(func(candidate *state.Segment) bool { return candidate.IsShared() && candidate.OwnerShard == 0 })
-	if len(segments) > sharedSampleCount {
-		start := s.term.Scheduler.Random() % uint64(len(segments))
-		segments = slices.Concat(segments[start:], segments[:start])[:sharedSampleCount]
-	}
 	candidates = s.listCandidates(segments)
 	for index, sampled := range segments {
 		ids = append(ids, sampled.Layout.ID)
 		candidates[index].TileBytes, candidates[index].StoredBytes = sampled.Layout.TileBytes, sampled.Layout.GetStoredBytes()
 	}
-	return ids, candidates
+	return ids, candidates, nil
 }
 
 func (s *sharedCompactor) chooseSharedVictims() (victims SegmentIDs, err error) {
-	ids, candidates := s.sampleSegments()
+	ids, candidates, err := s.sampleSegments()
+	if err != nil {
+		return nil, err
+	}
 	counts, err := s.serveRequest(SharedCompactionRequest{ids: ids})
 	if err != nil || len(ids) == 0 {
 		return nil, err
@@ -168,9 +181,16 @@ func (s *sharedCompactor) chooseSharedVictims() (victims SegmentIDs, err error) 
 func (s *sharedCompactor) serveRequest(request SharedCompactionRequest) (liveByteCounts, error) {
 	counts, indexesByShard := make(liveByteCounts, len(request.ids)), map[clustermap.ShardID][]int{}
 	var evacuated []*state.Segment
+	if err := s.state.GetSegments().Prefetch(request.ids); err != nil {
+		return nil, err
+	}
 	s.runner.lock()
 	for index, id := range request.ids {
-		holder := s.state.FindSegment(id)
+		holder, err := s.state.FindSegment(id)
+		if err != nil {
+			s.runner.unlock()
+			return nil, err
+		}
 		if holder == nil {
 			continue
 		}

@@ -44,7 +44,7 @@ func (r *Reclaimer) scheduleFree(clusterMap *clustermap.Map) {
 		return
 	}
 	now := r.term.Now()
-	dead := r.state.SelectSegments(func(candidate *state.Segment) bool {
+	dead := state.SelectSegments(r.state.GetSegments().VisitResident, func(candidate *state.Segment) bool {
 		if !r.retention.mayFreeSegment(candidate, clusterMap) || !r.locks.isIdle(candidate) {
 			return false
 		}
@@ -64,9 +64,10 @@ func (r *Reclaimer) scheduleFree(clusterMap *clustermap.Map) {
 	}
 	r.runner.start(task{kind: jobFree, segments: records, run: work, finish: func(err error) {
 		for _, record := range records {
-			if id := record.Layout.ID; r.state.FindSegment(id) == nil {
+			// A segment without live tiles stays loaded until it is removed.
+			id := record.Layout.ID
+			if kept, _ := r.state.GetSegments().FindLoaded(id); kept == nil {
 				delete(r.freedAt, id)
-				r.chunks.forgetSegment(id)
 			} else if ownerShard == 0 && err == nil {
 				r.freedAt[id] = r.term.Now()
 			}
@@ -134,16 +135,17 @@ func (v chunkVerdicts) Encode() [][]byte { return [][]byte{v} }
 func (r *Reclaimer) FindOrphans(query *OrphanQuery) (codec.Encodable, error) {
 	verdicts, clusterMap := make(chunkVerdicts, len(query.ids)), r.term.Maps.GetMap()
 	successors := make([]locatedChunk, len(query.ids))
+	segmentIDs := make([]chunkstore.SegmentID, len(query.ids))
+	for index, id := range query.ids {
+		segmentIDs[index] = id.Segment
+	}
 	err := r.term.ReadConfirmed(func() error {
-		r.runner.lockShared()
-		defer r.runner.unlockShared()
-		for index, id := range query.ids {
-			if verdicts[index] = r.classifyChunk(id, query.node, clusterMap); verdicts[index] == chunkReplaced {
-				layout := r.state.FindSegment(id.Segment).Layout
-				successors[index] = locatedChunk{layout.Chunks[id.Position].Node, layout.GetChunkID(int(id.Position))}
+		return r.VisitSegments(segmentIDs, func(index int, holder *state.Segment) {
+			id := query.ids[index]
+			if verdicts[index] = r.classifyChunk(id, holder, query.node, clusterMap); verdicts[index] == chunkReplaced {
+				successors[index] = locatedChunk{holder.Layout.Chunks[id.Position].Node, holder.Layout.GetChunkID(int(id.Position))}
 			}
-		}
-		return nil
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -152,12 +154,11 @@ func (r *Reclaimer) FindOrphans(query *OrphanQuery) (codec.Encodable, error) {
 	return verdicts, nil
 }
 
-// classifyChunk needs the runner's lock.
-func (r *Reclaimer) classifyChunk(id chunkstore.ChunkID, node clustermap.NodeID, clusterMap *clustermap.Map) byte {
+// classifyChunk takes the segment of id, or nil if there is none. It needs the runner's lock.
+func (r *Reclaimer) classifyChunk(id chunkstore.ChunkID, holder *state.Segment, node clustermap.NodeID, clusterMap *clustermap.Map) byte {
 	if r.locks.isOpen(id.Write) || id.Write.Term > r.term.Number || id.Segment.Shard != r.term.ID {
 		return chunkUndecided
 	}
-	holder := r.state.FindSegment(id.Segment)
 	isLive := holder != nil && r.retention.isNeeded(holder) && int(id.Position) < len(holder.Layout.Chunks)
 	isReferenced := isLive && holder.Layout.Chunks[id.Position].Node == node && holder.Layout.Chunks[id.Position].Write == id.Write
 	switch {

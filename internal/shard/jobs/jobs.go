@@ -35,6 +35,8 @@ type Node struct {
 	repairIdleAt time.Duration
 	// slideStepLock is held for slideStepInterval before each step on slide records.
 	slideStepLock *sched.Semaphore
+	// placementLoadLock is held while a leader reads all its segments, which all leaders do after the same failure.
+	placementLoadLock *sched.Semaphore
 	// These count running tasks. No rebalance starts during a repair.
 	repairCount, rebalanceCount atomic.Int32
 }
@@ -42,12 +44,13 @@ type Node struct {
 // NewNode uses defaults for limits that are 0.
 func NewNode(scheduler sched.Scheduler, splits SplitRegistry, splitTileCount, splitLoad int64) *Node {
 	return &Node{
-		splits:          splits,
-		splitTileCount:  cmp.Or(splitTileCount, defaultSplitTileCount),
-		splitLoad:       cmp.Or(splitLoad, defaultSplitLoad),
-		CheckpointQuota: CheckpointQuota{baseLock: sched.NewSemaphore(scheduler, 1)},
-		slideStepLock:   sched.NewSemaphore(scheduler, 1),
-		repairLock:      sched.NewSemaphore(scheduler, 1),
+		splits:            splits,
+		splitTileCount:    cmp.Or(splitTileCount, defaultSplitTileCount),
+		splitLoad:         cmp.Or(splitLoad, defaultSplitLoad),
+		CheckpointQuota:   CheckpointQuota{baseLock: sched.NewSemaphore(scheduler, 1)},
+		slideStepLock:     sched.NewSemaphore(scheduler, 1),
+		placementLoadLock: sched.NewSemaphore(scheduler, 1),
+		repairLock:        sched.NewSemaphore(scheduler, 1),
 	}
 }
 
@@ -93,9 +96,10 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	e.catalogSweeper = catalog.NewSweeper(registry, term.Now())
 	e.runner = &runner{term: term, locks: e.locks, failures: &node.failures, running: map[uint64]jobKind{}}
 	e.chunks = newChunkTracker(e)
+	e.chunks.startTerm()
 	e.relocator, e.capacity = &relocator{environment: e}, capacityModel{term: term, runner: e.runner}
 	e.retention = &retention{term: term, locks: e.locks, adoption: e.adoption, pinned: map[chunkstore.SegmentID]struct{}{}}
-	j := &Set{environment: e, repairer: &repairer{e}, adoptionLock: sched.NewSemaphore(term.Scheduler, 1)}
+	j := &Set{environment: e, repairer: &repairer{environment: e}, adoptionLock: sched.NewSemaphore(term.Scheduler, 1)}
 	j.Sealer = &Sealer{environment: e, progress: &sched.Event{}}
 	j.Checkpointer = &Checkpointer{environment: e, sealer: j.Sealer, sizer: &checkpointSizer{environment: e}}
 	j.Rebalancer = &Rebalancer{environment: e, repairer: j.repairer, sealer: j.Sealer, checkpointer: j.Checkpointer}
@@ -168,6 +172,7 @@ func (j *Set) StartCatalogCleanup() {
 func (j *Set) FinishApply(applied *state.Applied) {
 	j.runner.lock()
 	defer j.runner.unlock()
+	j.chunks.noteLayoutChanges(applied.LayoutChanges)
 	j.Splitter.noteChanges(applied.Records)
 	j.slides.noteChanges(applied.Slides)
 	if clusterMap := j.term.Maps.GetMap(); applied.HasDeadSegment && clusterMap != nil {

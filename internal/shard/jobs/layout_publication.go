@@ -36,17 +36,18 @@ func (s *SegmentIDs) Decode(reader *wire.Reader) {
 // current layouts. The caller does not hold the runner's lock.
 func (e *environment) publishLayouts(ids []chunkstore.SegmentID) error {
 	byShard, isSplitting := map[clustermap.ShardID][]chunkstore.SegmentID{}, false
-	e.runner.lockShared()
-	for _, id := range ids {
-		_, isPinned := e.retention.pinned[id]
+	err := e.VisitSegments(ids, func(index int, holder *state.Segment) {
+		_, isPinned := e.retention.pinned[ids[index]]
 		isSplitting = isSplitting || isPinned || e.state.GetRangeState().Phase != state.PhaseActive
-		if holder := e.state.FindSegment(id); holder != nil {
+		if holder != nil {
 			for _, reference := range holder.References {
-				byShard[reference.ReferencingShard] = append(byShard[reference.ReferencingShard], id)
+				byShard[reference.ReferencingShard] = append(byShard[reference.ReferencingShard], ids[index])
 			}
 		}
+	})
+	if err != nil {
+		return err
 	}
-	e.runner.unlockShared()
 	if isSplitting {
 		return errSegmentInUse
 	}
@@ -72,11 +73,17 @@ func (r *Rebalancer) RefreshLayouts(ids SegmentIDs) error {
 
 // startRefresh ignores the limit of its job, because the owner of the segments waits.
 func (r *Rebalancer) startRefresh(ids SegmentIDs, finish func(error)) error {
+	if err := r.state.GetSegments().Prefetch(ids); err != nil {
+		return err
+	}
 	r.runner.lock()
 	defer r.runner.unlock()
 	var records []state.SegmentRecord
 	for _, id := range ids {
-		holder := r.state.FindSegment(id)
+		holder, err := r.state.FindSegment(id)
+		if err != nil {
+			return err
+		}
 		if holder == nil || holder.OwnerShard == 0 || !holder.IsReferenced() {
 			continue
 		}

@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"stripeseal/internal/base/tile"
@@ -99,11 +100,29 @@ func (j *Set) findBrokenSegments(clusterMap *clustermap.Map) (map[chunkstore.Seg
 
 // collectBrokenSegments is findBrokenSegments without the wait for an adoption. The caller holds the runner's lock.
 func (j *Set) collectBrokenSegments(clusterMap *clustermap.Map) (map[chunkstore.SegmentID]*brokenSegment, error) {
+	errVerifying := protocol.NewError(protocol.StatusUnavailable, "shard %d is still verifying its chunks", j.term.ID)
+	suspects := slices.Collect(j.state.GetSegments().VisitResident)
+	if unconfirmed := j.chunks.findDamage(clusterMap).selectChunks(chunkUnverified, chunkOffline, chunkLost); j.chunks.getMinMargin(unconfirmed) < 0 {
+		placements := j.chunks.requirePlacements()
+		if placements == nil {
+			return nil, errVerifying
+		}
+		for id := range unconfirmed.countBySegment(placements).SelectByMargin(math.MinInt8, -1).VisitFrom(0) {
+			suspect, err := j.state.FindSegment(id)
+			if err != nil {
+				return nil, err
+			}
+			if _, isKnown := j.checkSegment(suspect, clusterMap, chunkOffline); !isKnown {
+				return nil, errVerifying
+			}
+			suspects = append(suspects, suspect)
+		}
+	}
 	broken := map[chunkstore.SegmentID]*brokenSegment{}
-	for visited := range j.state.VisitSegments {
+	for _, visited := range suspects {
 		switch found, isKnown := j.checkSegment(visited, clusterMap, chunkOffline); {
 		case !isKnown:
-			return nil, protocol.NewError(protocol.StatusUnavailable, "shard %d is still verifying its chunks", j.term.ID)
+			return nil, errVerifying
 		case found != nil:
 			broken[visited.Layout.ID] = found
 		}
@@ -133,14 +152,12 @@ func (j *Set) checkSegment(checked *state.Segment, clusterMap *clustermap.Map, m
 	return &brokenSegment{chunkDataSize: layout.ChunkDataSize, isMissing: isMissing}, true
 }
 
-// verifyChunks asks about the chunks that decide whether a segment of items is broken.
-func (j *Set) verifyChunks(items []protocol.Item) {
+// verifyChunks asks about the chunks that decide whether a segment of ids is broken.
+func (j *Set) verifyChunks(ids []chunkstore.SegmentID) error {
 	clusterMap, unverified, isVisited := j.term.Maps.GetMap(), chunksByNode{}, map[chunkstore.SegmentID]bool{}
-	j.runner.lockShared()
-	for index := range items {
-		holder := j.state.FindSegment(items[index].Segment)
+	err := j.VisitSegments(ids, func(_ int, holder *state.Segment) {
 		if holder == nil || isVisited[holder.Layout.ID] {
-			continue
+			return
 		}
 		isVisited[holder.Layout.ID] = true
 		if _, isKnown := j.checkSegment(holder, clusterMap, chunkOffline); !isKnown {
@@ -150,32 +167,35 @@ func (j *Set) verifyChunks(items []protocol.Item) {
 				}
 			})
 		}
-	}
-	j.runner.unlockShared()
+	})
 	j.chunks.queryChunkPresence(unverified)
+	return err
 }
 
 // MarkLostItems makes protocol.Item.IsLost true for each item on a lost chunk that its stripe cannot decode, even after
 // the nodes that are expected back have returned. It makes IsUnavailable true for any other sealed item that is not
 // known to be readable.
-func (j *Set) MarkLostItems(items []protocol.Item) {
-	j.verifyChunks(items)
-	clusterMap := j.term.Maps.GetMap()
-	j.runner.lockShared()
-	defer j.runner.unlockShared()
+func (j *Set) MarkLostItems(items []protocol.Item) error {
+	ids := make([]chunkstore.SegmentID, len(items))
 	for index := range items {
-		item := &items[index]
-		holder := j.state.FindSegment(item.Segment)
+		ids[index] = items[index].Segment
+	}
+	if err := j.verifyChunks(ids); err != nil {
+		return err
+	}
+	clusterMap := j.term.Maps.GetMap()
+	return j.VisitSegments(ids, func(index int, holder *state.Segment) {
 		if holder == nil {
-			continue
+			return
 		}
+		item := &items[index]
 		entry := tileindex.Entry{Info: item.Info, Location: tileindex.Location{Segment: item.Segment, Offset: item.Offset}}
 		if broken, _ := j.checkSegment(holder, clusterMap, chunkLost); broken != nil && broken.hasLost(&entry) {
 			item.Segment, item.Offset = chunkstore.SegmentID{}, protocol.LostOffset
 		} else if broken, _ := j.checkSegment(holder, clusterMap, chunkUnverified); broken != nil && broken.hasLost(&entry) {
 			item.Segment, item.Offset = chunkstore.SegmentID{}, protocol.UnavailableOffset
 		}
-	}
+	})
 }
 
 // UnreadablePage is the result for the first part of a range.

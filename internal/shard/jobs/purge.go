@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -176,11 +177,10 @@ func (p *Purger) purgePayloads(target purgeTarget, counts *protocol.PurgeCounts)
 }
 
 func (p *Purger) purgeSegments(target purgeTarget, counts *protocol.PurgeCounts) error {
-	p.state.RLock()
-	candidates := p.state.SelectSegments(func(candidate *state.Segment) bool {
-		return (candidate.LiveBytes < candidate.Layout.TileBytes || candidate.IsShared()) && target.mayMatch(candidate.SegmentRecord)
-	})
-	p.state.RUnlock()
+	candidates, err := p.state.GetSegments().SelectPartlyLive(func(candidate *state.Segment) bool { return target.mayMatch(candidate.SegmentRecord) })
+	if err != nil {
+		return err
+	}
 	var evacuated []chunkstore.SegmentID
 	freedCount := 0
 	for _, candidate := range candidates {
@@ -205,17 +205,22 @@ type segmentRewriter func(records []state.SegmentRecord, cause device.Cause) err
 // purgeSegment calls evacuateSegment with the lock of candidate.
 func (p *Purger) purgeSegment(candidate *state.Segment, target purgeTarget, rewrite segmentRewriter) (bool, error) {
 	records, isShared := []state.SegmentRecord{candidate.SegmentRecord}, false
+	var readErr error
 	err := p.runner.waitUntil(func() bool {
 		if !p.locks.isIdle(candidate) {
 			return false
 		}
-		if current := p.state.FindSegment(candidate.Layout.ID); current != nil {
+		var current *state.Segment
+		if current, readErr = p.state.FindSegment(candidate.Layout.ID); readErr != nil {
+			return true
+		}
+		if current != nil {
 			records[0], isShared = current.SegmentRecord, current.IsShared()
 		}
 		p.locks.lockSegments(records)
 		return true
 	})
-	if err != nil {
+	if err := cmp.Or(err, readErr); err != nil {
 		return false, err
 	}
 	isEvacuated, err := p.evacuateSegment(records[0], target, isShared, rewrite)
@@ -232,7 +237,8 @@ func (p *Purger) waitForFree(ids []chunkstore.SegmentID) error {
 	err := p.runner.waitUntil(func() bool {
 		ids = slices.DeleteFunc(ids, func(id chunkstore.SegmentID) bool {
 			freedAt, _ := p.reclaimer.getFreedAt(id)
-			return freedAt > startedAt || p.state.FindSegment(id) == nil
+			kept, err := p.state.FindSegment(id)
+			return freedAt > startedAt || kept == nil && err == nil
 		})
 		return len(ids) == 0 || p.term.Now() > startedAt+purgeFreeTimeout
 	})

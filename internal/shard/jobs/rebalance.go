@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,8 +24,10 @@ const (
 	maxNodeRebalanceCount = 2
 	// maxSkippedStepCount bounds the steps that one search finds to be not ready.
 	maxSkippedStepCount = 64
-	// levelingPlanInterval is the pause between two searches for chunks to level.
-	levelingPlanInterval = 10 * time.Second
+	// levelingPlanInterval is the pause between two searches for chunks to level, for each levelingPlanSegmentCount
+	// segments of the shard.
+	levelingPlanInterval     = 10 * time.Second
+	levelingPlanSegmentCount = 8192
 	// All shards together level at most levelingRate of a mean node's capacity in a second. Otherwise they
 	// would overshoot before the map has the new fill levels.
 	levelingRate = 0.1
@@ -56,19 +59,26 @@ type Rebalancer struct {
 func (r *Rebalancer) GetCompletedNumber() uint64 { return r.completedNumber.Load() }
 
 // Estimate returns the work of a request with goal.
-func (r *Rebalancer) Estimate(goal clustermap.RebalanceGoal) RebalanceEstimate {
-	return sumEstimates(r.planSteps(&goal))
+func (r *Rebalancer) Estimate(goal clustermap.RebalanceGoal) (RebalanceEstimate, error) {
+	steps, err := r.planSteps(&goal)
+	return sumEstimates(steps), err
 }
 
 func (r *Rebalancer) newPlanner(goal *clustermap.RebalanceGoal) rebalancePlanner {
 	return newRebalancePlanner(r.term.Stripes.GetGroups(), r.term.Maps.GetMap(), goal)
 }
 
-func (r *Rebalancer) planSteps(goal *clustermap.RebalanceGoal) []rebalanceStep {
-	r.state.RLock()
-	holders := r.state.SelectSegments((*state.Segment).IsReferenced)
-	r.state.RUnlock()
-	return r.newPlanner(goal).planSegments(holders)
+func (r *Rebalancer) planSteps(goal *clustermap.RebalanceGoal) (steps []rebalanceStep, err error) {
+	planner := r.newPlanner(goal)
+	err = r.state.GetSegments().VisitPages(func(page []*state.Segment) error {
+		steps = append(steps, planner.planSegments(page)...)
+		return nil
+	})
+	// The segments of a slide are rewritten together.
+	slices.SortFunc(steps, func(a, b rebalanceStep) int {
+		return cmp.Or(cmp.Compare(a.locality, b.locality), state.CompareSegmentIDs(a.id, b.id))
+	})
+	return steps, err
 }
 
 // getRemainingBytes returns the writes that a request still needs, or nil before it is planned. The caller
@@ -87,7 +97,8 @@ func (r *Rebalancer) scheduleRebalance(clusterMap *clustermap.Map) {
 	}
 	mode := clusterMap.Settings.Rebalance
 	mode.IsLeveling = mode.IsLeveling && !mode.IsRequested
-	if mode != r.mode || mode.IsLeveling && len(r.steps) == 0 && r.term.Now() >= r.plannedAt+levelingPlanInterval {
+	planInterval := levelingPlanInterval * time.Duration(1+r.state.GetSegments().GetTotals().Count/levelingPlanSegmentCount)
+	if mode != r.mode || mode.IsLeveling && len(r.steps) == 0 && r.term.Now() >= r.plannedAt+planInterval {
 		r.mode, r.isPlanned, r.steps = mode, false, nil
 	}
 	if !mode.IsRequested && !mode.IsLeveling || !r.runner.canStart(jobRebalance) || r.retention.areFreesSuspended(clusterMap) {
@@ -120,11 +131,11 @@ func (r *Rebalancer) hasWriteWithoutRackLimit() bool {
 
 func (r *Rebalancer) startPlanning(goal *clustermap.RebalanceGoal) {
 	var steps []rebalanceStep
-	r.runner.start(task{kind: jobRebalance, run: func() error {
-		steps = r.planSteps(goal)
-		return nil
-	}, finish: func(error) {
-		r.steps, r.isPlanned, r.plannedAt = steps, true, r.term.Now()
+	r.runner.start(task{kind: jobRebalance, run: func() (err error) {
+		steps, err = r.planSteps(goal)
+		return err
+	}, finish: func(err error) {
+		r.steps, r.isPlanned, r.plannedAt = steps, err == nil, r.term.Now()
 	}})
 }
 
@@ -140,8 +151,10 @@ func (r *Rebalancer) isReady(holder *state.Segment, clusterMap *clustermap.Map) 
 // It first drops the steps of segments that are gone, and puts those that are not ready last.
 func (r *Rebalancer) selectBatch(clusterMap *clustermap.Map) (holders []*state.Segment) {
 	for skippedCount := 0; holders == nil && skippedCount < min(len(r.steps), maxSkippedStepCount); {
-		holder := r.state.FindSegment(r.steps[0].id)
+		holder, err := r.state.FindSegment(r.steps[0].id)
 		switch {
+		case err != nil:
+			return nil
 		case holder == nil || !holder.IsReferenced():
 			r.steps = r.steps[1:]
 		case r.isReady(holder, clusterMap):
@@ -157,7 +170,7 @@ func (r *Rebalancer) selectBatch(clusterMap *clustermap.Map) (holders []*state.S
 	geometry, _ := segment.ChooseGeometry(len(clusterMap.Nodes), len(clusterMap.Nodes))
 	freeBytes := int64(segment.GetStripeCapacity(geometry, clusterMap.Settings.ChunkSize)) - r.steps[0].estimate.ReadBytes
 	for _, step := range r.steps[1:min(len(r.steps), compaction.MaxVictimCount)] {
-		holder := r.state.FindSegment(step.id)
+		holder, _ := r.state.FindSegment(step.id) // A failed read only ends the batch.
 		freeBytes -= step.estimate.ReadBytes
 		if freeBytes < 0 || !step.isRewrite() || holder == nil || !r.isReady(holder, clusterMap) {
 			break

@@ -1,9 +1,9 @@
 package jobs
 
 import (
-	"cmp"
 	"slices"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/checkpoint"
@@ -36,6 +36,7 @@ func (e *RebalanceEstimate) Add(other RebalanceEstimate) {
 // rebalanceStep is the work on one segment: a rewrite, or moves of its chunks. The zero value is none.
 type rebalanceStep struct {
 	id       chunkstore.SegmentID
+	locality tile.RoutingKey
 	moves    []stripe.ChunkMove
 	estimate RebalanceEstimate
 }
@@ -150,11 +151,10 @@ func (p rebalancePlanner) isWorthwhile(layout *segment.Layout, moves []stripe.Ch
 	return len(moves) > 0 && (p.goal != nil || fillDifference >= clustermap.LevelingGap*len(moves))
 }
 
-// planSegments returns the steps in key order, so that the segments of a slide are rewritten together.
 func (p rebalancePlanner) planSegments(holders []*state.Segment) (steps []rebalanceStep) {
-	slices.SortStableFunc(holders, func(a, b *state.Segment) int { return cmp.Compare(a.FirstKey.GetLocality(), b.FirstKey.GetLocality()) })
 	for _, holder := range holders {
 		if step := p.planSegment(holder); step.estimate != (RebalanceEstimate{}) {
+			step.locality = holder.FirstKey.GetLocality()
 			steps = append(steps, step)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 
 // AssertReferences tells the owners about every segment of theirs that this shard uses.
 func (r *Reclaimer) AssertReferences() error {
-	return r.assertReferences(func(chunkstore.SegmentID) bool { return true })
+	return r.state.GetSegments().VisitPages(r.assertReferences)
 }
 
 // CommitAttribution serves MethodAttribution. It passes asserted references on to the shards that hold those segments
@@ -29,22 +29,25 @@ func (j *Set) CommitAttribution(operation state.Operation) error {
 	if err != nil || !isAssertion {
 		return err
 	}
-	isAsserted := map[chunkstore.SegmentID]bool{}
-	for _, reference := range assertion.References {
-		isAsserted[reference.Segment] = true
+	ids := make([]chunkstore.SegmentID, len(assertion.References))
+	for index, reference := range assertion.References {
+		ids[index] = reference.Segment
 	}
-	return j.Reclaimer.assertReferences(func(id chunkstore.SegmentID) bool { return isAsserted[id] })
+	asserted := make([]*state.Segment, len(ids))
+	if err := j.VisitSegments(ids, func(index int, holder *state.Segment) { asserted[index] = holder }); err != nil {
+		return err
+	}
+	return j.Reclaimer.assertReferences(asserted)
 }
 
-func (r *Reclaimer) assertReferences(isSelected func(chunkstore.SegmentID) bool) error {
+// assertReferences ignores nil elements.
+func (r *Reclaimer) assertReferences(segments []*state.Segment) error {
 	byOwner := map[clustermap.ShardID][]*state.Segment{}
-	r.state.RLock()
-	for _, shared := range r.state.SelectSegments(func(candidate *state.Segment) bool {
-		return candidate.OwnerShard != 0 && candidate.IsReferenced() && isSelected(candidate.Layout.ID)
-	}) {
-		byOwner[shared.OwnerShard] = append(byOwner[shared.OwnerShard], shared)
+	for _, shared := range segments {
+		if shared != nil && shared.OwnerShard != 0 && shared.IsReferenced() {
+			byOwner[shared.OwnerShard] = append(byOwner[shared.OwnerShard], shared)
+		}
 	}
-	r.state.RUnlock()
 	for _, owner := range slices.Sorted(maps.Keys(byOwner)) {
 		for batch := range slices.Chunk(byOwner[owner], freeBatchCount) {
 			adoption := &state.AdoptOperation{Segments: listRecords(batch)}
@@ -62,13 +65,15 @@ func (r *Reclaimer) assertReferences(isSelected func(chunkstore.SegmentID) bool)
 // DropStaleReferences releases the references that their shards would never release, or would release to another owner.
 func (r *Reclaimer) DropStaleReferences() error {
 	byShard := map[clustermap.ShardID][]chunkstore.SegmentID{}
-	r.state.RLock()
-	for _, referenced := range r.state.SelectSegments(func(candidate *state.Segment) bool { return len(candidate.References) > 0 }) {
+	segments, err := r.state.GetSegments().SelectPartlyLive(func(candidate *state.Segment) bool { return len(candidate.References) > 0 })
+	if err != nil {
+		return err
+	}
+	for _, referenced := range segments {
 		for _, reference := range referenced.References {
 			byShard[reference.ReferencingShard] = append(byShard[reference.ReferencingShard], referenced.Layout.ID)
 		}
 	}
-	r.state.RUnlock()
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		for ids := range slices.Chunk(byShard[shard], freeBatchCount) {
 			if err := r.dropStaleBatch(shard, ids); err != nil {

@@ -48,9 +48,7 @@ func (r *repairer) scheduleLayoutRefresh(damaged []*state.Segment) {
 	if len(damaged) == 0 || !r.runner.canStart(jobLayoutRefresh) {
 		return
 	}
-	// A random start keeps segments that stay damaged from excluding the others.
-	start := int(r.term.Scheduler.Random() % uint64(max(len(damaged)-layoutRefreshCount, 0)+1))
-	records := listRecords(damaged[start:min(start+layoutRefreshCount, len(damaged))])
+	records := listRecords(damaged)
 	r.runner.start(task{
 		kind:     jobLayoutRefresh,
 		segments: records,
@@ -111,7 +109,7 @@ func (r *Reclaimer) scheduleReferenceGrowth(clusterMap *clustermap.Map) {
 	if r.state.GetRangeState().Phase != state.PhaseActive || !r.runner.canStart(jobReferenceGrowth) {
 		return
 	}
-	emptied := r.state.SelectSegments(func(candidate *state.Segment) bool {
+	emptied := state.SelectSegments(r.state.GetSegments().VisitResident, func(candidate *state.Segment) bool {
 		return len(candidate.References) > 0 && candidate.LiveBytes == 0 && candidate.AttributedBytes > 0 && !r.locks.isFilling(candidate) &&
 			r.retention.mayFreeUnreferencedChunks(candidate.Layout.ID, clusterMap)
 	})

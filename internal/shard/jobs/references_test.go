@@ -40,7 +40,7 @@ func TestLayoutRefreshContinuesAfterAFailedRewrite(t *testing.T) {
 	fake := &planningEnvironment{clusterMap: clustermap.Map{
 		Nodes: []clustermap.Node{{ID: 1, State: clustermap.NodeUp}}, Shards: []clustermap.Shard{{ID: 1, Nodes: []clustermap.NodeID{1}}},
 	}}
-	child := repairer{&environment{term: &leadership.Term{Node: &leadership.Node{Router: router.New(fake, transport, fake)}}}}
+	child := repairer{environment: &environment{term: &leadership.Term{Node: &leadership.Node{Router: router.New(fake, transport, fake)}}}}
 	visitedCount := 0
 	err := child.refreshLayouts(records, func(state.SegmentRecord) error {
 		visitedCount++

@@ -17,15 +17,15 @@ import (
 	"stripeseal/internal/storage/stripe"
 )
 
-const (
-	// repairBatchCount bounds the segments of one repair job. Their order is reconsidered after it.
-	repairBatchCount = 4
-	// presenceQueryBatchCount bounds the chunks that one survey asks a node about.
-	presenceQueryBatchCount = 8192
-)
+// repairBatchCount bounds the segments of one repair job. Their order is reconsidered after it.
+const repairBatchCount = 4
 
 // repairer rebuilds lost chunks, and follows the layouts of the segments that other shards repair.
-type repairer struct{ *environment }
+type repairer struct {
+	*environment
+	// sampleOffset is the start of the next samples of damaged segments. The runner's lock guards it.
+	sampleOffset uint64
+}
 
 // repairTask is the chunks of one segment that need a new copy.
 type repairTask struct {
@@ -39,29 +39,16 @@ type repairTask struct {
 	backoff    time.Duration
 }
 
-// scheduleRepair surveys unverified chunks, and rebuilds lost ones, most endangered first. The
-// caller holds the runner's lock.
-func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
-	unverified := chunksByNode{}
+// startRepairs starts the work on damaged segments, and reports whether any can be repaired. The caller holds the
+// runner's lock.
+func (r *repairer) startRepairs(damaged []*state.Segment, clusterMap *clustermap.Map) bool {
 	var repairs []repairTask
 	var referenced []*state.Segment
-	needsWork := func(candidate *state.Segment) (isNeeded bool) {
-		if r.retention.needsRedundancy(candidate) {
-			r.chunks.visitChunks(candidate.Layout, clusterMap, func(_ int, health chunkHealth) {
-				isNeeded = isNeeded || (health != chunkPresent && (health != chunkOffline || candidate.OwnerShard != 0))
-			})
-		}
-		return isNeeded && r.locks.isIdle(candidate)
-	}
-	for _, holder := range r.state.SelectSegments(needsWork) {
+	for _, holder := range damaged {
 		found := repairTask{holder: holder, margin: holder.Layout.ParityCount, isDraining: true, backoff: r.chunks.getBackoff(holder.Layout.ID)}
 		var lostPositions []int
 		r.chunks.visitChunks(holder.Layout, clusterMap, func(position int, health chunkHealth) {
-			switch node := holder.Layout.Chunks[position].Node; health {
-			case chunkUnverified:
-				if len(unverified[node]) < presenceQueryBatchCount {
-					unverified[node] = append(unverified[node], holder.Layout.GetChunkID(position))
-				}
+			switch health {
 			case chunkOffline:
 				found.margin--
 			case chunkLost:
@@ -89,14 +76,7 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 			r.scheduleSalvage(holder, lostPositions)
 		}
 	}
-	r.chunks.mayNeedRepair = len(repairs) > 0 || len(unverified) > 0
 	r.scheduleLayoutRefresh(referenced)
-	if len(unverified) > 0 && r.runner.canStart(jobPresenceQuery) {
-		r.runner.start(task{kind: jobPresenceQuery, run: func() error {
-			r.chunks.queryChunkPresence(unverified)
-			return nil
-		}})
-	}
 	slices.SortStableFunc(repairs, func(a, b repairTask) int {
 		return cmp.Or(cmp.Compare(a.backoff, b.backoff), cmp.Compare(a.margin, b.margin))
 	})
@@ -106,6 +86,7 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 		}
 		r.startRepair(batch)
 	}
+	return len(repairs) > 0
 }
 
 func (r *repairer) startRepair(repairs []repairTask) {

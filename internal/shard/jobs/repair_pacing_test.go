@@ -35,7 +35,7 @@ func TestRebuildsAreSpacedOnlyWhileClientsWrite(t *testing.T) {
 				governor.RecordActivity()
 			}
 			term := &leadership.Term{Node: &leadership.Node{Scheduler: process, Governor: governor}, Replica: deposedReplica{}}
-			tested := repairer{&environment{node: NewNode(process, nil, 0, 0), term: term}}
+			tested := repairer{environment: &environment{node: NewNode(process, nil, 0, 0), term: term}}
 			requestedAt := process.Now()
 			var startTimes []time.Duration
 			sched.RunParallel(process, rebuildCount, func(int) {

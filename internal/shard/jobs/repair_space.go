@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -21,7 +22,7 @@ func (r *Rebalancer) startMoveForRepair(clusterMap *clustermap.Map) bool {
 	isDue := slices.ContainsFunc(clusterMap.Nodes, isFullForRepair) ||
 		isRepairWaiting && slices.ContainsFunc(clusterMap.Nodes, isInReserve)
 	if !isDue || r.term.Now() < r.nextRepairMoveAt || !r.runner.canStart(jobRebalance) ||
-		r.retention.areFreesSuspended(clusterMap) {
+		r.retention.areFreesSuspended(clusterMap) || r.chunks.requirePlacements() == nil {
 		return false
 	}
 	holder, move := r.findMoveForRepair(clusterMap)
@@ -37,21 +38,14 @@ func (r *Rebalancer) startMoveForRepair(clusterMap *clustermap.Map) bool {
 }
 
 func (r *Rebalancer) findMoveForRepair(clusterMap *clustermap.Map) (*state.Segment, stripe.ChunkMove) {
-	holders := r.state.SelectSegments(func(holder *state.Segment) bool { return holder.OwnerShard == 0 && holder.IsReferenced() })
 	needsSpace := map[clustermap.NodeID]bool{}
 	for _, node := range clusterMap.Nodes {
-		needsSpace[node.ID] = isFullForRepair(node)
-	}
-	for _, holder := range holders {
-		r.chunks.visitChunks(holder.Layout, clusterMap, func(position int, health chunkHealth) {
-			node := clusterMap.GetNode(holder.Layout.Chunks[position].Node)
-			if health == chunkLost && node != nil && isInReserve(*node) {
-				needsSpace[node.ID] = true
-			}
-		})
+		if isFullForRepair(node) || isInReserve(node) && r.hasLostChunk(&node) {
+			needsSpace[node.ID] = true
+		}
 	}
 	planner := r.newPlanner(nil)
-	for _, holder := range holders {
+	for _, holder := range r.listMovableSegments(slices.Collect(maps.Keys(needsSpace))) {
 		if !r.isReady(holder, clusterMap) {
 			continue
 		}
@@ -64,6 +58,38 @@ func (r *Rebalancer) findMoveForRepair(clusterMap *clustermap.Map) (*state.Segme
 		}
 	}
 	return nil, stripe.ChunkMove{}
+}
+
+// hasLostChunk reports whether node lacks a chunk that this shard must rebuild.
+func (r *Rebalancer) hasLostChunk(node *clustermap.Node) bool {
+	for id, presence := range r.chunks.findNodePresence(node.ID).exceptions {
+		holder, isKnown := r.state.GetSegments().FindLoaded(id.Segment)
+		if getChunkHealth(node, presence) == chunkLost && id.Segment.Shard == r.term.ID && (!isKnown || holder != nil && holder.IsReferenced()) {
+			return true
+		}
+	}
+	return false
+}
+
+// listMovableSegments returns a sample of the shard's own referenced segments that may have a chunk on nodes.
+func (r *Rebalancer) listMovableSegments(nodes []clustermap.NodeID) []*state.Segment {
+	const maxReadCount = 16
+	segments := r.state.GetSegments()
+	holders := state.SelectSegments(segments.VisitResident, func(holder *state.Segment) bool { return holder.IsReferenced() && !holder.IsData() })
+	owned, _ := segments.GetPlacements().CountChunks(nodes, nil).SelectAffected().SplitByOwner()
+	readCount := 0
+	for id := range owned.VisitFrom(r.term.Scheduler.Random()) {
+		if r.isOnlyStored(id) {
+			readCount++
+		}
+		holder, err := r.state.FindSegment(id)
+		if err != nil || readCount == maxReadCount {
+			break
+		}
+		holders = append(holders, holder)
+	}
+	slices.SortFunc(holders, state.CompareSegments)
+	return holders
 }
 
 // findSpareNode returns a move of the chunk at position to a node with space. It keeps the stripe's tolerance of a rack's loss.

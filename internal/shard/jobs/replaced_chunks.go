@@ -91,7 +91,7 @@ func (c *chunkTracker) findIntactChunks(chunks chunksByNode) map[locatedChunk]bo
 // recordUnreferencedCopy makes found a source for the next repair of its segment. The caller holds the runner's lock.
 func (c *chunkTracker) recordUnreferencedCopy(found locatedChunk) {
 	id, added := found.id.Segment, stripe.ChunkCopy{Position: int(found.id.Position), Node: found.node, Write: found.id.Write}
-	if c.state.FindSegment(id) != nil {
+	if holder, _ := c.state.FindSegment(id); holder != nil {
 		others := slices.DeleteFunc(c.unreferencedCopies[id], func(other stripe.ChunkCopy) bool { return other.Position == added.Position })
 		c.unreferencedCopies[id] = append(others, added)
 	}

@@ -6,10 +6,8 @@ import (
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/storage/checkpoint"
 )
 
 // Report is a leader's summary of its shard. Byte counts are of tile contents unless noted.
@@ -68,6 +66,7 @@ type Report struct {
 	// ReclaimBacklogBytes is the dead bytes in segments that are due for compaction or freeing.
 	ReclaimBacklogBytes int64 `json:"reclaim_backlog_bytes"`
 	// OverdueReclaimBytes is its part in segments that have been due for compaction for over the reclaim time.
+	// It covers only the results of state.SegmentView.VisitCandidates.
 	OverdueReclaimBytes int64 `json:"overdue_reclaim_bytes,omitempty"`
 	// DegradedSegmentCount counts the segments with a chunk that is missing or unreachable.
 	DegradedSegmentCount int `json:"degraded_segment_count"`
@@ -118,14 +117,11 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 			report.SurvivableFailures = -1
 		}
 	}
-	now, _ := j.term.Clock.Read()
-	for counted := range j.state.VisitSegments {
-		if _, isFreed := j.Reclaimer.getFreedAt(counted.Layout.ID); !isFreed {
-			j.addSegmentToReport(&report, counted, clusterMap, now.Timestamp)
-			if counted.IsReferenced() || j.locks.isFilling(counted) {
-				analyzer.addSegment(report.Placement, counted.Layout)
-				analyzer.addMoves(report.Placement, counted.Layout.Geometry)
-			}
+	j.addSegmentTotals(&report, clusterMap)
+	j.addDataSegments(&report, clusterMap, analyzer)
+	for counted := range j.state.GetSegments().VisitResident {
+		if _, isFreed := j.Reclaimer.getFreedAt(counted.Layout.ID); !isFreed && !counted.IsData() {
+			j.addOtherSegment(&report, counted, clusterMap, analyzer)
 		}
 	}
 	for _, writeMap := range j.locks.openWrites {
@@ -142,77 +138,19 @@ func (r *Report) addOpenWrite(writeMap, clusterMap *clustermap.Map) {
 	for index := range clusterMap.Nodes {
 		node := &clusterMap.Nodes[index]
 		if earlier := writeMap.GetNode(node.ID); earlier == nil || earlier.IsMember() {
-			r.countDrainingChunk(node)
+			r.countDrainingChunks(node, 1)
 			r.IsFullyRedundant = r.IsFullyRedundant && !isLostOrRemoved(node)
 		}
 	}
 }
 
-// countDrainingChunk counts one chunk on node, if that is draining. node may be nil.
-func (r *Report) countDrainingChunk(node *clustermap.Node) {
-	if node == nil || !node.IsDraining {
+// countDrainingChunks counts chunkCount chunks on node, if that is draining. node may be nil.
+func (r *Report) countDrainingChunks(node *clustermap.Node, chunkCount int) {
+	if node == nil || !node.IsDraining || chunkCount == 0 {
 		return
 	}
 	if r.DrainingChunkCount == nil {
 		r.DrainingChunkCount = map[clustermap.NodeID]int{}
 	}
-	r.DrainingChunkCount[node.ID]++
-}
-
-func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, clusterMap *clustermap.Map, now time.Time) {
-	layout := counted.Layout
-	isPart := checkpoint.IsPart(layout.ID)
-	if isPart && !counted.IsReferenced() {
-		return
-	}
-	if isPart {
-		report.CheckpointBytes += int64(layout.GetStoredBytes())
-	} else if counted.OwnerShard == 0 {
-		report.SegmentCount++
-		report.StoredBytes += int64(layout.GetStoredBytes())
-		report.PaddingBytes += int64(layout.DataCount*layout.ChunkDataSize - layout.TileBytes - layout.DirectorySize)
-	}
-	if j.locks.isFilling(counted) {
-		return
-	}
-	deadBytes := int64(max(counted.AttributedBytes-counted.LiveBytes, 0))
-	report.DeadBytes += deadBytes
-	if compaction.IsDue(counted.AttributedBytes, counted.LiveBytes) && (counted.LiveBytes > 0 || len(counted.References) == 0) {
-		report.ReclaimBacklogBytes += deadBytes
-		if counted.LiveBytes > 0 && counted.DueAt != 0 && getTimeSince(counted.DueAt, now) > clusterMap.Settings.ReclaimTime {
-			report.OverdueReclaimBytes += deadBytes
-		}
-	}
-	if !j.retention.needsRedundancy(counted) {
-		// A checkpoint or a split may still need a segment without live tiles.
-		if j.retention.isNeeded(counted) {
-			for _, chunk := range layout.Chunks {
-				report.countDrainingChunk(clusterMap.GetNode(chunk.Node))
-			}
-		}
-		return
-	}
-	margin, unverifiedCount := layout.ParityCount, 0
-	j.chunks.visitChunks(layout, clusterMap, func(position int, health chunkHealth) {
-		report.countDrainingChunk(clusterMap.GetNode(layout.Chunks[position].Node))
-		report.IsFullyRedundant = report.IsFullyRedundant && health <= chunkDraining
-		if health >= chunkOffline {
-			margin--
-		} else if health == chunkUnverified {
-			unverifiedCount++
-		}
-	})
-	*report.VerifiedChunkMargin = min(*report.VerifiedChunkMargin, margin-unverifiedCount)
-	if margin < layout.ParityCount {
-		report.DegradedSegmentCount++
-		if counted.OwnerShard != 0 {
-			report.DegradedReferenceCount++
-		} else if isPart {
-			report.DegradedCheckpointStripeCount++
-		}
-	}
-	if !counted.IsReferenced() {
-		margin = max(margin, 0) // Only the last checkpoint needs the segment, so its loss makes no tile unreadable.
-	}
-	report.SurvivableFailures = min(report.SurvivableFailures, margin)
+	r.DrainingChunkCount[node.ID] += chunkCount
 }

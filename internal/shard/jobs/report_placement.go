@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/segment"
 	"stripeseal/internal/storage/stripe"
 )
@@ -28,33 +29,22 @@ type moveMargin struct {
 	stopMargin, rackMargin int
 }
 
-// PlacementAnalyzer has tables by node ID, so that a segment costs no hashing.
+// PlacementAnalyzer computes the margins of a PlacementReport.
 type PlacementAnalyzer struct {
-	nodes       []clustermap.Node
-	isStopped   []bool
-	rackIndexes []int
-	// rackCounts is all zeros between calls.
-	rackCounts []int
+	nodes   []clustermap.Node
+	stopped []clustermap.NodeID
+	racks   state.Racks
 	// moveMargins has each geometry that addMoves has seen.
 	moveMargins []moveMargin
 }
 
 // NewPlacementAnalyzer returns an analyzer that counts the nodes in stopped as failed.
 func NewPlacementAnalyzer(nodes []clustermap.Node, stopped []clustermap.NodeID) *PlacementAnalyzer {
-	a := &PlacementAnalyzer{nodes: nodes, isStopped: make([]bool, 1+len(nodes)), rackIndexes: make([]int, 1+len(nodes)), rackCounts: make([]int, 1+len(nodes))}
-	indexes := map[string]int{}
-	for index := range nodes {
-		node := &nodes[index]
-		if indexes[node.Rack] == 0 {
-			indexes[node.Rack] = 1 + len(indexes)
-		}
-		a.isStopped[node.ID], a.rackIndexes[node.ID] = slices.Contains(stopped, node.ID), indexes[node.Rack]
-	}
-	return a
+	return &PlacementAnalyzer{nodes: nodes, stopped: slices.Compact(slices.Sorted(slices.Values(stopped))), racks: state.NewRacks(nodes)}
 }
 
 func (a *PlacementAnalyzer) isStoppedMember(node *clustermap.Node) bool {
-	return int(node.ID) < len(a.isStopped) && a.isStopped[node.ID] && node.IsMember()
+	return slices.Contains(a.stopped, node.ID) && node.IsMember()
 }
 
 // addOpenWrite accounts for a stripe that was placed under writeMap, and is not committed yet.
@@ -83,25 +73,12 @@ func (a *PlacementAnalyzer) addMoves(report *PlacementReport, geometry segment.G
 }
 
 func (a *PlacementAnalyzer) addSegment(report *PlacementReport, layout *segment.Layout) {
-	// A node that is newer than the map has entry 0. Its chunk is not verified, so the health is not ok.
-	getEntry := func(chunk segment.Chunk) clustermap.NodeID {
-		if int(chunk.Node) >= len(a.isStopped) {
-			return 0
-		}
-		return chunk.Node
-	}
-	stoppedCount, maxRackCount := 0, 0
+	stoppedCount := 0
 	for _, chunk := range layout.Chunks {
-		id := getEntry(chunk)
-		if a.isStopped[id] {
+		if slices.Contains(a.stopped, chunk.Node) {
 			stoppedCount++
 		}
-		a.rackCounts[a.rackIndexes[id]]++
-		maxRackCount = max(maxRackCount, a.rackCounts[a.rackIndexes[id]])
 	}
-	for _, chunk := range layout.Chunks {
-		a.rackCounts[a.rackIndexes[getEntry(chunk)]] = 0
-	}
-	report.RackMargin = min(report.RackMargin, layout.ParityCount-maxRackCount)
+	report.RackMargin = min(report.RackMargin, layout.ParityCount-a.racks.CountLargestRack(layout))
 	report.StopMargin = min(report.StopMargin, layout.ParityCount-stoppedCount)
 }

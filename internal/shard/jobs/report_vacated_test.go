@@ -2,7 +2,6 @@ package jobs
 
 import (
 	"testing"
-	"time"
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
@@ -20,7 +19,9 @@ func TestBrokenSegmentWithoutTilesIsNotUnreadableData(t *testing.T) {
 	for liveBytes, expected := range []int{0, -1} {
 		broken, report := &state.Segment{}, Report{IsFullyRedundant: true, SurvivableFailures: 2, VerifiedChunkMargin: new(2)}
 		broken.Layout, broken.LiveBytes, broken.VacatedIndex = newPlacedLayout(2, 1, 2, 3, 4, 5), liveBytes, 1
-		if jobs.addSegmentToReport(&report, broken, &fake.clusterMap, time.Time{}); report.SurvivableFailures != expected || report.IsFullyRedundant {
+		report.Placement = &PlacementReport{FutureStopMargin: new(2), FutureRackMargin: new(2)}
+		jobs.addOtherSegment(&report, broken, &fake.clusterMap, NewPlacementAnalyzer(nodes, nil))
+		if report.SurvivableFailures != expected || report.IsFullyRedundant {
 			t.Errorf("with %d live bytes, SurvivableFailures is %d and IsFullyRedundant %v, expected %d and false",
 				liveBytes, report.SurvivableFailures, report.IsFullyRedundant, expected)
 		}

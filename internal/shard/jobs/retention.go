@@ -90,7 +90,7 @@ func (r *retention) isFreeWaiting() bool {
 	if r.term.State.GetCheckpointStatus().VacatedIndex <= r.getCheckpointedIndex() {
 		return false
 	}
-	for candidate := range r.term.State.VisitSegments {
+	for candidate := range r.term.State.GetSegments().VisitResident {
 		if !candidate.IsReferenced() && r.isKeptForCheckpoint(candidate) {
 			return true
 		}
@@ -100,7 +100,7 @@ func (r *retention) isFreeWaiting() bool {
 
 // sumUnreferencedBytes returns the size of the tiles in the segments that wait for their free.
 func (r *retention) sumUnreferencedBytes() (total int64) {
-	for candidate := range r.term.State.VisitSegments {
+	for candidate := range r.term.State.GetSegments().VisitResident {
 		if !candidate.IsReferenced() {
 			total += int64(candidate.Layout.TileBytes)
 		}

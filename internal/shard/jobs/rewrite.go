@@ -86,10 +86,15 @@ func (r *relocator) listSealedTiles(layout *segment.Layout, cause device.Cause) 
 	return tiles, err
 }
 
+// getLiveBytes counts a segment as wholly live if its record cannot be read.
 func (r *relocator) getLiveBytes(layout *segment.Layout) int {
 	r.state.RLock()
 	defer r.state.RUnlock()
-	if current := r.state.FindSegment(layout.ID); current != nil {
+	current, err := r.state.FindSegment(layout.ID)
+	if err != nil {
+		return layout.TileBytes
+	}
+	if current != nil {
 		return current.LiveBytes
 	}
 	return 0

@@ -25,6 +25,9 @@ const (
 	jobFree
 	jobReferenceGrowth
 	jobPresenceQuery
+	jobPlacementLoad
+	jobCandidateLoad
+	jobRepairPlan
 	jobRepair
 	jobLayoutRefresh
 	jobCompaction
@@ -57,6 +60,9 @@ var jobRules = [jobKindCount]struct {
 	jobFree:            {"free", 1, nil},
 	jobReferenceGrowth: {"reference growth", 1, nil},
 	jobPresenceQuery:   {"survey", 1, nil},
+	jobPlacementLoad:   {"placement load", 1, nil},
+	jobCandidateLoad:   {"candidate load", 1, nil},
+	jobRepairPlan:      {"repair plan", 1, nil},
 	jobRepair:          {"repair", 2, nil},
 	jobLayoutRefresh:   {"layout refresh", 1, nil},
 	// A child would keep the segments that a compaction has just emptied, or the tiles that a purge erases.

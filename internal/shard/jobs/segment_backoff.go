@@ -22,7 +22,7 @@ type segmentBackoff struct {
 func (c *chunkTracker) recordFailure(id chunkstore.SegmentID) {
 	c.runner.lock()
 	defer c.runner.unlock()
-	if c.state.FindSegment(id) == nil {
+	if holder, _ := c.state.FindSegment(id); holder == nil {
 		return
 	}
 	previous, now := c.backoffs[id], c.term.Now()

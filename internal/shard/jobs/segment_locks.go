@@ -4,12 +4,13 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/segment"
 )
 
 // segmentLocks keeps jobs from using or freeing the segments of other jobs. The runner's lock guards it.
 type segmentLocks struct {
-	// locked is the segments that a task is compacting, repairing, purging or freeing.
-	locked map[chunkstore.SegmentID]struct{}
+	// locked is the segments that a task is compacting, repairing, purging or freeing, with their layouts at its start.
+	locked map[chunkstore.SegmentID]*segment.Layout
 	// openWrites is the stripe writes whose chunks may still become referenced, with the cluster map of their start.
 	openWrites        map[chunkstore.WriteID]*clustermap.Map
 	lastWriteSequence uint64
@@ -17,7 +18,7 @@ type segmentLocks struct {
 
 func newSegmentLocks() *segmentLocks {
 	return &segmentLocks{
-		locked:     map[chunkstore.SegmentID]struct{}{},
+		locked:     map[chunkstore.SegmentID]*segment.Layout{},
 		openWrites: map[chunkstore.WriteID]*clustermap.Map{},
 	}
 }
@@ -40,7 +41,7 @@ func (s *segmentLocks) isOpen(write chunkstore.WriteID) bool {
 
 func (s *segmentLocks) lockSegments(records []state.SegmentRecord) {
 	for _, record := range records {
-		s.locked[record.Layout.ID] = struct{}{}
+		s.locked[record.Layout.ID] = record.Layout
 	}
 }
 

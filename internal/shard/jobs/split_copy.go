@@ -137,8 +137,15 @@ func (s *childCopy) buildImport(exported tileindex.Export) (*state.ImportOperati
 	defer s.runner.unlock()
 	for index, record := range records {
 		id := record.Entry.Location.Segment
-		holder := s.state.FindSegment(id)
-		switch _, isSent := s.sentSegments[id]; {
+		var holder *state.Segment
+		_, isSent := s.sentSegments[id]
+		if !isSent {
+			var err error
+			if holder, err = s.state.FindSegment(id); err != nil {
+				return nil, err
+			}
+		}
+		switch {
 		case staged[index] != nil && staged[index].data != nil:
 			imported.Contents = append(imported.Contents, staged[index].data)
 			if s.state.IsUrgentKey(record.Key) {

@@ -6,7 +6,6 @@ import (
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/replication"
-	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/chunkstore"
 )
@@ -18,7 +17,7 @@ const maxHandoffReferenceCount = replication.MaxCommandSize / 32
 // limitChildren returns starts, or the start of a single child if the handoff might have too many references.
 func (s *Splitter) limitChildren(starts []tile.RoutingKey) ([]tile.RoutingKey, error) {
 	s.state.RLock()
-	segmentCount := len(s.state.SelectSegments(func(candidate *state.Segment) bool { return candidate.LiveBytes > 0 }))
+	segmentCount := int(s.state.GetSegments().GetTotals().LiveCount)
 	s.state.RUnlock()
 	if segmentCount*len(starts) <= maxHandoffReferenceCount {
 		return starts, nil

@@ -33,6 +33,7 @@ type Applied struct {
 	RemovedCatalogKeys []tile.RoutingKey
 	RemovedManifests   []tile.RemovedManifest
 	PutCount           int64
+	LayoutChanges      []LayoutChange
 	// HasDeadSegment reports that a segment has lost its last tile.
 	HasDeadSegment bool
 }
@@ -67,6 +68,11 @@ type applyContext struct {
 func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex *tileindex.Index) (Applied, error) {
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
+	if len(m.segments.pinned) > 0 {
+		m.mutex.Lock()
+		m.segments.unpinAll()
+		m.mutex.Unlock()
+	}
 	commands := make([]Command, len(entries))
 	update := cmp.Or(leaderIndex, new(m.GetView().GetIndex())).NewUpdate(m.slides)
 	for index, entry := range entries {
@@ -80,6 +86,9 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 		}
 	}
 	records, err := update.Load(m.rangeState.Load().Keys, m.findStagedEntries)
+	if err == nil {
+		err = m.prefetchSegments(records)
+	}
 	if err != nil {
 		return Applied{}, err
 	}
@@ -93,10 +102,15 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 	for index, entry := range entries {
 		results[index] = c.applyEntry(entry, commands[index])
 	}
+	if err := m.segments.err; err != nil {
+		m.mutex.Unlock()
+		return Applied{}, err
+	}
 	m.usage.addRecords(records, 1)
 	m.pruneUrgentKeys(records...)
-	m.isolateGrownIndex()
 	c.checkInvariants()
+	c.applied.LayoutChanges = m.segments.countChanges(batch, m.totals.AppliedIndex, c.hasLevel3)
+	c.updateIsolation()
 	c.storeResults(commands, results, position)
 	c.history.Store(batch, commands[len(commands)-1].HasLevel3())
 	c.storeReclaimTimes()
@@ -194,31 +208,12 @@ func (c *applyContext) updateLiveTotals(entry *tileindex.Entry, sign int) {
 	}
 }
 
-func (c *applyContext) markChanged(holder *Segment) {
-	if !holder.isChanged {
-		holder.isChanged = true
-		c.changedSegments = append(c.changedSegments, holder)
-	}
-}
-
 func (c *applyContext) getSegmentKey(kind byte, id chunkstore.SegmentID) []byte {
-	return id.Append(codec.GetRecordKey(c.id, kind))
-}
-
-func (c *applyContext) storeSegment(record SegmentRecord) {
-	c.buffer = record.Append(append(c.buffer[:0], codec.RecordVersion1))
-	c.batch.Set(c.getSegmentKey(codec.SegmentRecordKind, record.Layout.ID), c.buffer)
+	return c.segments.store.getKey(kind, id)
 }
 
 func (c *applyContext) addSegment(record SegmentRecord, cause device.Cause) {
-	added := newSealedSegment(record, c.now)
-	added.DueAt = c.reclaimTimes.lastWriteAt
-	c.segments[record.Layout.ID] = added
-	c.storeSegment(record)
-	// The second condition drops the sizes of small slides that are gone.
-	if c.slideSizes.add(record) || len(c.slideSizes) > 2*len(c.segments) {
-		c.isolateSlides()
-	}
+	c.insertSegment(record).DueAt = c.reclaimTimes.lastWriteAt
 	switch writtenBytes := int64(record.Layout.GetStoredBytes()); cause {
 	case device.CauseSeal:
 		c.totals.Ledger.RecordSeal(int64(record.Layout.TileBytes), writtenBytes, c.totals.GetSealedLiveBytes()+int64(record.Layout.TileBytes))
@@ -231,7 +226,7 @@ func (c *applyContext) addSegment(record SegmentRecord, cause device.Cause) {
 func (c *applyContext) storeUsage() {
 	for _, changed := range c.changedSegments {
 		changed.isChanged = false
-		if c.segments[changed.Layout.ID] != nil {
+		if !changed.isRemoved {
 			c.buffer = changed.appendUsage(c.buffer[:0])
 			c.batch.Set(c.getSegmentKey(codec.SegmentUsageRecordKind, changed.Layout.ID), c.buffer)
 		}

@@ -68,7 +68,7 @@ func (o *GrowReferencesOperation) loadRecords(*tileindex.Update) {}
 
 func (o *GrowReferencesOperation) apply(c *applyContext) WriteResult {
 	for _, grown := range o.References {
-		holder := c.segments[grown.Segment]
+		holder := c.findSegment(grown.Segment)
 		if holder == nil {
 			continue
 		}

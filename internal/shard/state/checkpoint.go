@@ -90,7 +90,7 @@ func (b *trackingBatch) DeleteSpan(span kv.Span) {
 func IsCheckpointed(key []byte) bool {
 	switch key[0] {
 	case codec.PayloadRecordKind, codec.PayloadUsageRecordKind, codec.ResultRecordKind, codec.HistoryRecordKind,
-		codec.BucketUsageRecordKind, codec.CheckpointRecordKind:
+		codec.BucketUsageRecordKind, codec.SegmentSummaryRecordKind, codec.CheckpointRecordKind:
 		return false
 	case codec.SegmentRecordKind, codec.SegmentUsageRecordKind:
 		return !checkpoint.IsPart(chunkstore.ReadSegmentID(wire.NewReader(key[1:])))
@@ -149,7 +149,8 @@ func (c *applyContext) markVacated(id chunkstore.SegmentID) {
 	if id.Term == 0 {
 		return
 	}
-	if source := c.segments[id]; source != nil {
+	if source := c.findSegment(id); source != nil {
+		c.segments.pin(source)
 		source.VacatedIndex = c.checkpoints.lastIndex
 		c.checkpoints.VacatedIndex, c.checkpoints.UrgentIndex = source.VacatedIndex, source.VacatedIndex
 	}
@@ -211,7 +212,7 @@ func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
 	if m.totals.TileCount > int64(m.totals.StagedCount) {
 		s.UrgentIndex = appliedIndex
 	}
-	if len(m.segments) > 0 {
+	if m.segments.summary.totals.Count > 0 {
 		// No activity is stored before the first checkpoint, so any entry may have moved tiles.
 		s.UrgentIndex, s.VacatedIndex = appliedIndex, appliedIndex
 	}
@@ -234,12 +235,7 @@ func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
 		})
 	}
 	s.lastOverwriteIndex = s.OverwrittenIndex
-	for id, loaded := range m.segments {
-		// A redacted segment has been freed already.
-		if !checkpoint.IsPart(id) && loaded.FirstKey != redactedKey {
-			loaded.VacatedIndex = max(s.VacatedIndex, s.OverwrittenIndex)
-		}
-	}
+	m.segments.setMaxVacatedIndex(max(s.VacatedIndex, s.OverwrittenIndex))
 	s.keyLog.Reset(s.ChangeIndex)
 	s.committedIndex.Store(appliedIndex)
 	return errors.Join(err, iterator.Close())
@@ -274,8 +270,7 @@ func (o *CheckpointOperation) apply(c *applyContext) WriteResult {
 	s := &c.checkpoints
 	var storedBytes int64
 	for _, record := range o.Parts {
-		c.segments[record.Layout.ID] = newSealedSegment(record, c.now)
-		c.storeSegment(record)
+		c.insertSegment(record)
 		storedBytes += int64(record.Layout.GetStoredBytes())
 	}
 	if o.Cause == device.CauseCheckpoint {
@@ -286,14 +281,10 @@ func (o *CheckpointOperation) apply(c *applyContext) WriteResult {
 	for part := range o.Manifest.VisitParts {
 		isCurrent[part] = true
 	}
-	var changed []*Segment
-	for id, part := range c.segments {
-		if checkpoint.IsPart(id) && isCurrent[checkpoint.GetPartID(id)] != (part.LiveBytes > 0) {
-			changed = append(changed, part)
+	for _, part := range c.segments.listCheckpointParts() {
+		if isCurrent[checkpoint.GetPartID(part.Layout.ID)] == (part.LiveBytes > 0) {
+			continue
 		}
-	}
-	slices.SortFunc(changed, compareSegments)
-	for _, part := range changed {
 		part.LiveBytes = part.Layout.TileBytes - part.LiveBytes
 		c.applied.HasDeadSegment = c.applied.HasDeadSegment || part.LiveBytes == 0
 		c.markChanged(part)

@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/transport/protocol"
@@ -177,9 +176,10 @@ func (o *RelocateOperation) apply(c *applyContext) WriteResult {
 func (o *ReplaceChunksOperation) loadRecords(*tileindex.Update) {}
 
 func (o *ReplaceChunksOperation) apply(c *applyContext) WriteResult {
-	if repaired := c.segments[o.Layout.ID]; repaired != nil {
-		repaired.Layout = o.Layout
-		c.storeSegment(repaired.SegmentRecord)
+	if repaired := c.findSegment(o.Layout.ID); repaired != nil {
+		record := repaired.SegmentRecord
+		record.Layout = o.Layout
+		c.setSegmentRecord(repaired, record)
 	}
 	return WriteResult{}
 }
@@ -188,10 +188,8 @@ func (o *RemoveSegmentsOperation) loadRecords(*tileindex.Update) {}
 
 func (o *RemoveSegmentsOperation) apply(c *applyContext) WriteResult {
 	for _, id := range o.IDs {
-		if removed := c.segments[id]; removed != nil && !removed.IsReferenced() {
-			delete(c.segments, id)
-			c.batch.Delete(c.getSegmentKey(codec.SegmentRecordKind, id))
-			c.batch.Delete(c.getSegmentKey(codec.SegmentUsageRecordKind, id))
+		if removed := c.findSegment(id); removed != nil && !removed.IsReferenced() {
+			c.removeSegment(removed)
 		}
 	}
 	return WriteResult{}

@@ -165,7 +165,7 @@ func (s *filledShard) buildSegment(maxCount int) *WriteOperation {
 	slide, first := s.locateTile(int(s.totals.TileCount))
 	write := &WriteOperation{Bucket: fillBucket, ModifiedAt: 1_800_000_000_000 + int64(slide*fillSlideTileCount+first)}
 	layout := &segment.Layout{
-		ID:       chunkstore.SegmentID{Shard: s.id, WriteID: chunkstore.WriteID{Term: 1, Sequence: uint64(len(s.segments) + 1)}},
+		ID:       chunkstore.SegmentID{Shard: s.id, WriteID: chunkstore.WriteID{Term: 1, Sequence: uint64(s.segments.summary.totals.Count + 1)}},
 		Geometry: fillGeometry,
 	}
 	for index := first; index < min(first+maxCount, fillSlideTileCount) && layout.TileBytes < fillSegmentBytes; index++ {
@@ -316,7 +316,8 @@ func BenchmarkLookup(b *testing.B) {
 		startedAt := time.Now()
 		err := filled.GetView().GetIndex().Read(tileindex.AllKeys, func(reader *tileindex.Reader) { entry, _ = reader.FindEntry(key) })
 		latencies = append(latencies, time.Since(startedAt))
-		if expected := len(filled.data.GetContent(slide, position, 0)); err != nil || entry.Info.Size != expected || filled.segments[entry.Location.Segment] == nil {
+		holder, _ := filled.segments.find(entry.Location.Segment)
+		if expected := len(filled.data.GetContent(slide, position, 0)); err != nil || entry.Info.Size != expected || holder == nil {
 			b.Fatalf("entry is %+v with error %v, expected a sealed tile of size %d", entry, err, expected)
 		}
 	}

@@ -2,8 +2,6 @@ package state
 
 import (
 	"fmt"
-
-	"stripeseal/internal/storage/chunkstore"
 )
 
 // A violated invariant is a bug or damaged memory. It ends the process before the batch is committed,
@@ -20,15 +18,6 @@ func (m *Machine) getPayload(index uint64) *Payload {
 		m.failInvariant("payload %d is referenced, but released", index)
 	}
 	return payload
-}
-
-// getSegment returns a segment that an index entry or another shard refers to.
-func (m *Machine) getSegment(id chunkstore.SegmentID) *Segment {
-	found := m.segments[id]
-	if found == nil {
-		m.failInvariant("segment %v is referenced, but removed", id)
-	}
-	return found
 }
 
 // checkInvariants checks the totals, and the payloads and segments that the entries have changed.

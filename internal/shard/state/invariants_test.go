@@ -13,9 +13,9 @@ import (
 
 func TestViolatedInvariantsPanicWithTheirValues(t *testing.T) {
 	for expected, damage := range map[string]func(*Machine){
-		"is referenced, but removed": func(m *Machine) { clear(m.segments) },
+		"is referenced, but removed": func(m *Machine) { clear(m.segments.loaded) },
 		"of 9000 tile bytes has -1 live bytes": func(m *Machine) {
-			for _, damaged := range m.segments {
+			for _, damaged := range m.segments.loaded {
 				damaged.LiveBytes--
 			}
 		},

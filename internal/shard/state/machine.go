@@ -17,7 +17,6 @@ import (
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/shard/writehistory"
-	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/kv"
 	"stripeseal/internal/transport/protocol"
 )
@@ -93,16 +92,30 @@ type Segment struct {
 	// OwnerShard is the shard that holds the segment for this one after a split, or 0.
 	OwnerShard clustermap.ShardID
 	References []SegmentReference
-	isChanged  bool
 
 	// These times are from the local clock, and start again when the state is loaded.
 	AddedAt      time.Duration
 	LastDeleteAt time.Duration
-	// DueAt is when the segment became due for compaction, and storedDueAt its record. See reclaim_times.go.
-	DueAt, storedDueAt int64
+	// DueAt is when the segment became due for compaction. See reclaim_times.go.
+	DueAt int64
 	// VacatedIndex is at least the last log index that moved or overwrote a tile of the segment. It is not stored.
 	VacatedIndex uint64
+	tableState
 }
+
+// tableState is what a segmentTable and an apply note about a loaded segment.
+type tableState struct {
+	// counted is the version that the summary has.
+	counted     countedSegment
+	storedDueAt int64
+	// isChanged, isPinned and isQueued mean that applyContext.changedSegments, segmentTable.pinned and
+	// segmentTable.evictionQueue have the segment.
+	isChanged, isPinned, isQueued bool
+	wasPinned, isRemoved          bool
+}
+
+// IsData reports a data segment: one that is referenced, and is no part of a checkpoint.
+func (s *Segment) IsData() bool { return newCountedSegment(s).isData() }
 
 // IsReferenced reports whether this shard or another has a live tile in the segment.
 func (s *Segment) IsReferenced() bool { return s.LiveBytes > 0 || len(s.References) > 0 }
@@ -128,6 +141,9 @@ func (s *Segment) readUsage(reader *wire.Reader) {
 // Machine is the replicated state of one replica of a shard. Only Load and Apply change it, one
 // call at a time. Everything else gets a View.
 type Machine struct {
+	// SegmentCacheCount is the number of segments above which only some are in memory. It may be set before Load.
+	SegmentCacheCount int
+
 	scheduler sched.Scheduler
 	store     kv.Store
 	id        clustermap.ShardID
@@ -139,13 +155,11 @@ type Machine struct {
 	// applyMutex is held while the index and usage change together. It is taken before mutex.
 	applyMutex sync.Mutex
 	// mutex guards the fields below.
-	mutex        sync.RWMutex
-	totals       Totals
-	reclaimTimes reclaimTimes
-	payloads     map[uint64]*Payload
-	segments     map[chunkstore.SegmentID]*Segment
-	// slideSizes also counts the segments that were removed since the last isolateSlides.
-	slideSizes      slideSizes
+	mutex           sync.RWMutex
+	totals          Totals
+	reclaimTimes    reclaimTimes
+	payloads        map[uint64]*Payload
+	segments        *segmentTable
 	isIndexIsolated bool
 	checkpoints     checkpointState
 	usage           usageTable
@@ -156,7 +170,10 @@ type Machine struct {
 
 // NewMachine returns a Machine that is empty until Load.
 func NewMachine(scheduler sched.Scheduler, store kv.Store, shard clustermap.Shard) *Machine {
-	return &Machine{scheduler: scheduler, store: store, id: shard.ID, initialRangeState: RangeState{Keys: shard.Range}}
+	return &Machine{
+		scheduler: scheduler, store: store, id: shard.ID, initialRangeState: RangeState{Keys: shard.Range},
+		SegmentCacheCount: DefaultSegmentCacheCount, segments: newSegmentTable(segmentStore{store, shard.ID}, 0, 0),
+	}
 }
 
 // Load is described at replication.StateMachine.
@@ -166,7 +183,7 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.totals, m.urgentKeys = Totals{}, map[tile.RoutingKey]struct{}{}
-	m.payloads, m.segments = map[uint64]*Payload{}, map[chunkstore.SegmentID]*Segment{}
+	m.payloads = map[uint64]*Payload{}
 	m.rangeState.Store(&m.initialRangeState)
 
 	span := codec.GetRecordSpan(m.id)
@@ -174,10 +191,19 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 	if err != nil {
 		return nil, err
 	}
-	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
+	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; {
 		kind, suffix := iterator.Key()[codec.RecordKeyPrefixLength-1], iterator.Key()[codec.RecordKeyPrefixLength:]
+		if kind == codec.SegmentRecordKind || kind == codec.SegmentUsageRecordKind {
+			isValid = iterator.SeekGE(codec.GetRecordKey(m.id, kind+1))
+			continue
+		}
 		err = codec.DecodeRecord(kind, iterator.Value(), func(reader *wire.Reader) { m.loadRecord(kind, suffix, reader) })
+		isValid = iterator.Next()
 	}
+	if err == nil {
+		m.segments, err = loadSegmentTable(m.segments.store, m.SegmentCacheCount, m.scheduler.Now())
+	}
+	m.segments.err = err
 	if err := errors.Join(err, iterator.Close(), m.loadHistory(), m.loadReclaimTimes(), m.loadBucketUsage()); err != nil {
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
 	}
@@ -202,16 +228,6 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 // loadRecord relies on the key order: a usage record follows the record that it describes.
 func (m *Machine) loadRecord(kind byte, suffix []byte, reader *wire.Reader) {
 	switch kind {
-	case codec.SegmentRecordKind:
-		if record := readSegmentRecord(reader); reader.Err() == nil {
-			m.segments[record.Layout.ID] = newSealedSegment(record, m.scheduler.Now())
-		}
-	case codec.SegmentUsageRecordKind:
-		if loaded := m.segments[chunkstore.ReadSegmentID(wire.NewReader(suffix))]; loaded != nil {
-			loaded.readUsage(reader)
-		} else {
-			reader.Fail()
-		}
 	case codec.PayloadRecordKind:
 		ref := readPayloadRef(reader, binary.BigEndian.Uint64(suffix))
 		keys := codec.ReadRoutingKeys(reader)

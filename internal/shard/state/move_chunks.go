@@ -19,7 +19,7 @@ func (o *MoveChunksOperation) Append(buffer []byte) []byte {
 func (o *MoveChunksOperation) loadRecords(*tileindex.Update) {}
 
 func (o *MoveChunksOperation) apply(c *applyContext) WriteResult {
-	if moved := c.segments[o.Layout.ID]; moved != nil {
+	if moved := c.findSegment(o.Layout.ID); moved != nil {
 		for position, chunk := range o.Layout.Chunks[:min(len(o.Layout.Chunks), len(moved.Layout.Chunks))] {
 			if chunk != moved.Layout.Chunks[position] {
 				c.totals.Ledger.RecordCompaction(int64(o.Layout.ChunkDataSize + chunkstore.HeaderSize))

@@ -6,8 +6,6 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/compaction"
-	"stripeseal/internal/storage/chunkstore"
-	"stripeseal/internal/storage/kv"
 )
 
 // This file keeps the times on which the reclaim bound depends across restarts and leader changes.
@@ -46,23 +44,16 @@ func (c *applyContext) storeReclaimTimes() {
 	}
 }
 
-// loadReclaimTimes follows the loading of the segments. The caller holds the mutex.
+// loadReclaimTimes reads the times that belong to no segment. The caller holds the mutex.
 func (m *Machine) loadReclaimTimes() error {
 	m.reclaimTimes = reclaimTimes{}
-	span := kv.Span{Start: codec.GetRecordKey(m.id, codec.ReclaimTimeRecordKind), End: codec.GetRecordKey(m.id, codec.ReclaimTimeRecordKind+1)}
-	iterator, err := m.store.NewIterator(span)
+	iterator, err := m.store.NewIterator(codec.GetShardSpan(m.id))
 	if err != nil {
 		return err
 	}
-	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
-		suffix := iterator.Key()[codec.RecordKeyPrefixLength:]
-		err = codec.DecodeRecord(codec.ReclaimTimeRecordKind, iterator.Value(), func(reader *wire.Reader) {
-			storedAt := int64(reader.Uvarint())
-			if len(suffix) == 0 {
-				m.reclaimTimes.loadSeenAt, m.reclaimTimes.loadSeenBytes = storedAt, int64(reader.Uvarint())
-			} else if loaded := m.segments[chunkstore.ReadSegmentID(wire.NewReader(suffix))]; loaded != nil {
-				loaded.DueAt, loaded.storedDueAt = storedAt, storedAt
-			}
+	if value, isFound := iterator.Find(codec.GetRecordKey(m.id, codec.ReclaimTimeRecordKind)); isFound {
+		err = codec.DecodeRecord(codec.ReclaimTimeRecordKind, value, func(reader *wire.Reader) {
+			m.reclaimTimes.loadSeenAt, m.reclaimTimes.loadSeenBytes = int64(reader.Uvarint()), int64(reader.Uvarint())
 		})
 	}
 	return errors.Join(err, iterator.Close())

@@ -132,7 +132,7 @@ func (o *AdoptOperation) loadRecords(*tileindex.Update) {}
 
 func (o *AdoptOperation) apply(c *applyContext) WriteResult {
 	for index, reference := range o.References {
-		holder := c.segments[reference.Segment]
+		holder := c.findSegment(reference.Segment)
 		if holder == nil {
 			holder = c.addAdoptedSegment(reference.Segment, o.Segments[index])
 		}
@@ -147,11 +147,9 @@ func (o *AdoptOperation) apply(c *applyContext) WriteResult {
 }
 
 func (c *applyContext) addAdoptedSegment(id chunkstore.SegmentID, record SegmentRecord) *Segment {
-	adopted := newSealedSegment(record, c.now)
+	adopted := c.insertSegment(record)
 	if id.Shard != c.id {
 		adopted.OwnerShard = id.Shard
 	}
-	c.segments[id] = adopted
-	c.storeSegment(record)
 	return adopted
 }

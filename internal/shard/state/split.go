@@ -1,7 +1,6 @@
 package state
 
 import (
-	"maps"
 	"slices"
 
 	"stripeseal/internal/base/tile"
@@ -136,7 +135,7 @@ func (o *SplitOperation) apply(c *applyContext) WriteResult {
 		}
 	case StepActivate:
 		if next != current {
-			for _, referenced := range slices.SortedFunc(maps.Values(c.segments), compareSegments) {
+			for _, referenced := range c.segments.loadAllSegments() {
 				referenced.AttributedBytes = referenced.LiveBytes
 				c.markChanged(referenced)
 			}
@@ -163,7 +162,7 @@ func (o *SplitOperation) apply(c *applyContext) WriteResult {
 
 // releaseReference makes the referencing shard's share dead space of the owner. A repeated return has no effect.
 func (c *applyContext) releaseReference(released SegmentReference) {
-	holder := c.segments[released.Segment]
+	holder := c.findSegment(released.Segment)
 	if holder == nil {
 		return
 	}
@@ -229,15 +228,13 @@ func (o *ImportOperation) apply(c *applyContext) WriteResult {
 	current.Sequence = o.Sequence
 	c.setRangeState(current)
 	for _, record := range o.Segments {
-		if c.segments[record.Layout.ID] == nil {
-			c.segments[record.Layout.ID] = newSealedSegment(record, c.now)
-			if c.slideSizes.add(record) {
-				c.isolateSlides()
-			}
+		referenced := c.findSegment(record.Layout.ID)
+		if referenced == nil {
+			referenced = c.insertSegment(record)
+		} else {
+			c.setSegmentRecord(referenced, record)
 		}
-		referenced := c.segments[record.Layout.ID]
-		referenced.SegmentRecord, referenced.OwnerShard = record, current.Peer
-		c.storeSegment(record)
+		referenced.OwnerShard = current.Peer
 		c.markChanged(referenced)
 	}
 	c.update.ImportSlides(&o.Export, c.totals.TileCount == 0)

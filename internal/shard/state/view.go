@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/storage/chunkstore"
 )
 
 // View is read-only access to a Machine: what it returns is a copy, or immutable. The methods
@@ -63,42 +61,6 @@ func (v View) ListPayloads() []Payload {
 		payloads = append(payloads, *v.machine.payloads[index])
 	}
 	return payloads
-}
-
-// FindSegment returns nil if there is no such segment. It needs the lock.
-func (v View) FindSegment(id chunkstore.SegmentID) *Segment {
-	if found := v.machine.segments[id]; found != nil {
-		return new(*found)
-	}
-	return nil
-}
-
-// VisitSegments yields all segments in any order. Each is valid only until the next. It needs the lock.
-func (v View) VisitSegments(yield func(*Segment) bool) {
-	var visited Segment
-	for _, original := range v.machine.segments {
-		visited = *original
-		if !yield(&visited) {
-			return
-		}
-	}
-}
-
-// SelectSegments returns the segments that match, oldest first. It needs the lock.
-func (v View) SelectSegments(matches func(candidate *Segment) bool) []*Segment {
-	var selected []*Segment
-	for candidate := range v.VisitSegments {
-		if matches(candidate) {
-			selected = append(selected, new(*candidate))
-		}
-	}
-	slices.SortFunc(selected, compareSegments)
-	return selected
-}
-
-func compareSegments(a, b *Segment) int {
-	first, second := a.Layout.ID, b.Layout.ID
-	return cmp.Or(cmp.Compare(first.Term, second.Term), cmp.Compare(first.Sequence, second.Sequence), cmp.Compare(first.Shard, second.Shard))
 }
 
 // ReadPayloadKeys returns the keys of all tiles, live or not, of each payload that is still staged.

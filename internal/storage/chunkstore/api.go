@@ -120,6 +120,8 @@ type Client interface {
 	Erase(address string, shard clustermap.ShardID) error
 	// FindMissing returns the indexes in ids of the chunks that the node does not hold.
 	FindMissing(address string, ids []ChunkID) (missing []int, storageEpoch uint64, err error)
+	// GetDigest returns the digest of the intact chunks of the segments that shard has sealed. It needs feature level 3.
+	GetDigest(address string, shard clustermap.ShardID) (_ Digest, storageEpoch uint64, err error)
 	// BindNode returns a Client whose requests, other than reads, fail unless node answers them. Another node may
 	// be listening at its address.
 	BindNode(node *clustermap.Node) Client

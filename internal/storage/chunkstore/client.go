@@ -191,3 +191,13 @@ func (c rpcClient) FindMissing(address string, ids []ChunkID) (missing []int, st
 	}
 	return missing, storageEpoch, nil
 }
+
+func (c rpcClient) GetDigest(address string, shard clustermap.ShardID) (Digest, uint64, error) {
+	response, err := c.call(address, rpc.MethodGetChunkDigest, interactiveTimeout, wire.AppendUvarint(newRequest(), shard))
+	if err != nil {
+		return Digest{}, 0, err
+	}
+	reader := wire.NewReader(response)
+	storageEpoch, digest := reader.Uint64(), ReadDigest(reader)
+	return digest, storageEpoch, c.checkResponder(address, reader)
+}

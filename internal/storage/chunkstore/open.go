@@ -49,6 +49,9 @@ type Config struct {
 
 	Server      rpc.Server
 	FindOrphans OrphanFinder
+	// GetReferencedDigest, unless nil, returns the digest of some chunks of this node that FindOrphans would not return.
+	// It blocks.
+	GetReferencedDigest func(shard clustermap.ShardID) (Digest, error)
 	// IsRevoked, if not nil, reports whether a node of that incarnation must free no chunk.
 	IsRevoked func(incarnation uint64) bool
 	// OnEpochChange is called, without a lock, after each change of the storage epoch that

@@ -128,34 +128,30 @@ func (o *orphanSweeper) takeDue(now time.Duration) (ids []ChunkID, isFullSweep b
 }
 
 func (o *orphanSweeper) run() {
+	scheduler := o.store.config.Scheduler
+	// unanswered is the shards that the last full sweep asks again at retryAt.
+	var unanswered []clustermap.ShardID
+	var retryAt time.Duration
 	for {
-		switch ids, isFullSweep, delay := o.takeDue(o.store.config.Scheduler.Now()); {
+		switch ids, isFullSweep, delay := o.takeDue(scheduler.Now()); {
 		case isFullSweep:
-			o.visitPages(o.sweep)
+			unanswered, retryAt = o.store.listShards(), 0
 		case len(ids) > 0:
 			o.sweep(ids)
+		case len(unanswered) > 0:
+			o.signal.Wait(context.Background(), min(delay, max(retryAt-scheduler.Now(), 0)))
 		default:
 			o.signal.Wait(context.Background(), delay)
+		}
+		if len(unanswered) > 0 && scheduler.Now() >= retryAt {
+			unanswered = o.sweepShards(unanswered)
+			retryAt = scheduler.Now() + orphanDelay
 		}
 	}
 }
 
 // SweepOrphans checks all chunks soon. A node that was unreachable calls it, since it missed frees.
 func (s *Store) SweepOrphans() { s.orphans.requestFullSweep() }
-
-// sweepShard frees the orphans of one shard now. It returns false after an error.
-func (o *orphanSweeper) sweepShard(shard clustermap.ShardID) bool {
-	var selected []ChunkID
-	o.visitPages(func(ids []ChunkID) {
-		selected = append(selected, slices.DeleteFunc(ids, func(id ChunkID) bool { return id.Segment.Shard != shard })...)
-	})
-	for batch := range slices.Chunk(selected, orphanQuerySize) {
-		if !o.resolveBatch(shard, batch) {
-			return false
-		}
-	}
-	return true
-}
 
 func (o *orphanSweeper) visitPages(visit func(ids []ChunkID)) {
 	for _, disk := range o.store.getDisks() {

@@ -181,7 +181,7 @@ func (t *table) replayRecord(reader *wire.Reader, freedSizes map[int]int64) {
 		case entry == nil:
 			reader.Fail()
 		case kind == recordCompletion:
-			entry.state = slotStored
+			t.markStored(entry)
 		default:
 			for _, extent := range t.remove(entry) {
 				freedSizes[extent.block] = extent.size

@@ -31,6 +31,7 @@ func (s *Store) addHandlers() {
 	server.Handle(rpc.MethodAbandonChunks, s.newFreeHandler(s.abandonChunks))
 	server.Handle(rpc.MethodEraseChunks, s.newIdentifiedHandler(s.handleErase))
 	server.Handle(rpc.MethodFindMissingChunks, s.newIdentifiedHandler(s.handleFindMissing))
+	server.Handle(rpc.MethodGetChunkDigest, s.newIdentifiedHandler(s.handleGetDigest))
 }
 
 func newHandler(handle func(reader *wire.Reader) ([]byte, error)) rpc.Handler {

@@ -37,6 +37,8 @@ type table struct {
 	alignment    int
 	maxChunkSize int
 	index        slotIndex
+	// digests has the entries that are slotStored.
+	digests digestTable
 	// splitRuns has the runs of the split slots, by sequence. Its values do not change.
 	splitRuns map[uint32][]blockRun
 	// allocator is nil while the table is loaded or rebuilt, until resetAllocator.
@@ -66,7 +68,7 @@ type table struct {
 }
 
 func newTable(label *Label, version byte, maxChunkSize int) *table {
-	t := &table{label: label, maxChunkSize: maxChunkSize, splitRuns: map[uint32][]blockRun{}, residue: newBlockSet()}
+	t := &table{label: label, maxChunkSize: maxChunkSize, splitRuns: map[uint32][]blockRun{}, residue: newBlockSet(), digests: digestTable{}}
 	t.setVersion(version)
 	return t
 }
@@ -197,6 +199,9 @@ func (t *table) insert(entry slot, runs []blockRun) {
 		t.splitRuns[entry.sequence] = runs
 	}
 	t.index.insert(entry)
+	if entry.state == slotStored {
+		t.digests.addChunk(entry.getID(), 1)
+	}
 	for _, run := range t.getRuns(&entry) {
 		t.residue.removeRun(run)
 	}
@@ -218,8 +223,15 @@ func (t *table) sumStoredBytes(entry *slot) (size int64) {
 	return size
 }
 
+func (t *table) markStored(entry *slot) {
+	if entry.state != slotStored {
+		entry.state = slotStored
+		t.digests.addChunk(entry.getID(), 1)
+	}
+}
+
 func (t *table) completeWrite(entry *slot) {
-	entry.state = slotStored
+	t.markStored(entry)
 	t.pending = entry.getID().Append(append(t.pending, recordCompletion))
 }
 
@@ -236,6 +248,9 @@ func (t *table) remove(entry *slot) (extents []freedExtent) {
 	t.addStoredBytes(entry, -t.sumStoredBytes(entry))
 	if entry.isSplit {
 		delete(t.splitRuns, entry.sequence)
+	}
+	if entry.state == slotStored {
+		t.digests.addChunk(entry.getID(), -1)
 	}
 	t.index.remove(entry)
 	return extents

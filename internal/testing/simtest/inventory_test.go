@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -62,6 +63,7 @@ func (r *trial) listStoredItems(shards []clustermap.Shard) []storedItem {
 	for _, machine := range r.Machines {
 		if machine.IsRunning() && machine.Node != nil {
 			machines = append(machines, r.readContents(machine))
+			r.Require(machine.Node.Shards.VerifySegments())
 		}
 	}
 	items := []storedItem{r.findReplicas(machines, clustermap.ControlShard)}
@@ -71,7 +73,9 @@ func (r *trial) listStoredItems(shards []clustermap.Shard) []storedItem {
 		for _, payload := range view.ListPayloads() {
 			items = append(items, findPayloadParts(machines, group.ID, payload.Ref))
 		}
-		for _, referenced := range view.SelectSegments((*state.Segment).IsReferenced) {
+		segments, err := view.GetSegments().SelectAll((*state.Segment).IsReferenced)
+		r.Require(errors.Join(err, view.GetSegments().Verify()))
+		for _, referenced := range segments {
 			items = append(items, findSegmentChunks(machines, group.ID, referenced.Layout))
 		}
 	}

@@ -34,6 +34,7 @@ const (
 var expectedEvents = []string{
 	"wrote chunks for seal", "wrote chunks for compaction", "wrote chunks for repair", "wrote chunks for rebalance", "wrote chunks for purge", "wrote chunks for checkpoint",
 	"shard has split", "split into several parts", "finished a job: catalog cleanup", "finished a job: restage", "finished a job: layout refresh",
+	"finished a job: placement load", "finished a job: candidate load", "finished a job: repair plan",
 	"finished a job: compaction", "installed a snapshot", "destroyed a removed replica", "freed orphan chunks",
 	"detected a rollback", "detected a corrupt SSD", "found a corrupt chunk", "dropped a corrupt payload",
 	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "capacity disk has resumed", "the SSD has resumed",

@@ -88,6 +88,14 @@ func runTrial(t testing.TB, options simcluster.Options, scenario func(r *trial))
 		}
 	}()
 	options.Observer = r
+	configure := options.Configure
+	options.Configure = func(config *node.Config) {
+		// The segment tables of four seeds in five become paged.
+		config.SegmentCacheCount = [...]int{0, 1, 2, 4, 16}[options.Seed%5]
+		if configure != nil {
+			configure(config)
+		}
+	}
 	r.traceHash = simcluster.Run(t, options, func(c *simcluster.Cluster) {
 		r.Cluster, r.random = c, c.World.Rand
 		r.content = rand.NewChaCha8([32]byte{byte(options.Seed), byte(options.Seed >> 8), byte(options.Seed >> 16)})

@@ -57,6 +57,7 @@ const (
 	MethodAbandonChunks      = Method(71) // as MethodFreeChunks
 	MethodWriteChunkThrough  = 73 | Bulk  // as MethodWriteChunk
 	MethodWriteChunkReserved = 74 | Bulk  // as MethodWriteChunk
+	MethodGetChunkDigest     = Method(80) // shard -> epoch, digest, node
 	// MethodRelayChunkRead reads a chunk for a node that cannot reach its holder. The request is the
 	// holder's address, the method, and that method's request. The response is the holder's.
 	MethodRelayChunkRead = 95 | Bulk
@@ -122,6 +123,8 @@ const (
 	MethodRelayed            = Method(158) // what a follower makes of a MethodRelay
 	MethodRelayedBulk        = 159 | Bulk
 	MethodReadHistory        = Method(160) // served by any replica
+
+	MethodGetReferencedDigest = Method(290)
 )
 
 // Packages recovery and checkpoint: 170 to 199. They are JSON, except MethodReadUnlocatedChunk.
