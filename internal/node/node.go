@@ -22,6 +22,7 @@ import (
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/object"
 	"stripeseal/internal/shard"
+	"stripeseal/internal/shard/writehistory"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/kv"
@@ -55,6 +56,7 @@ type Config struct {
 	WorkMemorySize int64
 	// These are described at shard.Config.
 	PayloadCacheSize, EntryCacheSize, SplitTileCount, SplitLoad int64
+	HistoryLimits                                               writehistory.Limits
 	SegmentCacheCount                                           int
 	// These are described at replication.Config.
 	TruncationLogSize int64

@@ -47,6 +47,7 @@ func (n *Node) createShardService(sources *chunkSources) {
 		PayloadCacheSize:      config.PayloadCacheSize,
 		EntryCacheSize:        config.EntryCacheSize,
 		SegmentCacheCount:     config.SegmentCacheCount,
+		HistoryLimits:         config.HistoryLimits,
 		SplitTileCount:        config.SplitTileCount,
 		SplitLoad:             config.SplitLoad,
 		Objects:               n.collector,

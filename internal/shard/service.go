@@ -27,6 +27,7 @@ import (
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/shard/writehistory"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/kv"
 	"stripeseal/internal/storage/stripe"
@@ -75,6 +76,7 @@ type Config struct {
 	PayloadCacheSize int64
 	// EntryCacheSize is the memory for the index entries that leaders have recently read, in bytes.
 	EntryCacheSize int64
+	HistoryLimits  writehistory.Limits
 	// SegmentCacheCount, unless 0, is that of each state.Machine.
 	SegmentCacheCount int
 
@@ -150,6 +152,7 @@ func (s *Service) NewStateMachine(shard clustermap.Shard, replica replication.Re
 	hosted := &shardReplica{service: s, id: shard.ID, raft: replica, machine: state.NewMachine(s.Scheduler, s.Store, shard)}
 	hosted.machine.SegmentCacheCount = cmp.Or(s.SegmentCacheCount, state.DefaultSegmentCacheCount)
 	hosted.state = hosted.machine.GetView()
+	hosted.state.GetHistory().SetLimits(s.HistoryLimits)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replicas[shard.ID] = hosted

@@ -78,6 +78,9 @@ func (o *Orderer) checkUnknownInvocation(write *Write) error {
 		if o.history.MayHaveForgotten(write.Call.InvocationID, now.Timestamp) {
 			return errPossibleCopy
 		}
+	} else if o.history.MayHaveForgottenRecent(write.Call.InvocationID, 2*protocol.MaxFreshSignatureAge) {
+		// A proxy's copy of a first attempt is not checked as a late write while its signature is fresh.
+		return errPossibleCopy
 	}
 	return o.checkHistoryStart(write)
 }

@@ -74,10 +74,34 @@ func (h *History) findCopy(keyHash, callID uint64, id protocol.InvocationID) Cop
 func (h *History) MayHaveForgotten(id protocol.InvocationID, now time.Time) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	hasFingerprint := func(summarized *generation) bool {
-		_, isFound := slices.BinarySearch(summarized.fingerprints, uint32(id.GetShortID()))
-		return isFound
-	}
+	hasFingerprint := func(summarized *generation) bool { return summarized.hasFingerprint(id) }
 	return slices.ContainsFunc(h.logs[PutLog], hasFingerprint) || slices.ContainsFunc(h.logs[TombstoneLog], hasFingerprint) ||
 		h.summary.invocationsForgottenAt > now.Add(-minRetryWindow).UnixMilli()
+}
+
+// MayHaveForgottenRecent is MayHaveForgotten for a write that precedes the last one of its log by at most maxAge.
+func (h *History) MayHaveForgottenRecent(id protocol.InvocationID, maxAge time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, log := range [...]Log{PutLog, TombstoneLog} {
+		generations := h.logs[log]
+		if len(generations) <= detailedGenerationCount {
+			continue
+		}
+		since := generations[len(generations)-1].last.ModifiedAt - maxAge.Milliseconds()
+		for index := len(generations) - detailedGenerationCount - 1; index >= 0 && generations[index].last.ModifiedAt >= since; index-- {
+			if generations[index].hasFingerprint(id) {
+				return true
+			}
+		}
+		if h.summary.invocationsForgottenAt >= since {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *generation) hasFingerprint(id protocol.InvocationID) bool {
+	_, isFound := slices.BinarySearch(g.fingerprints, uint32(id.GetShortID()))
+	return isFound
 }

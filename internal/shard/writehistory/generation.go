@@ -9,11 +9,10 @@ import (
 )
 
 const (
-	// A generation is full with maxGenerationWriteCount writes, or maxGenerationKeyCount keys. It also ends after
+	// A generation is full with Limits.GenerationWriteCount writes, or maxGenerationKeyCount keys. It also ends after
 	// generationDuration, once it has the minKeyCounts of its log.
-	maxGenerationWriteCount = 1 << 16
-	maxGenerationKeyCount   = 1 << 18
-	generationDuration      = 5 * time.Minute
+	maxGenerationKeyCount = 1 << 18
+	generationDuration    = 5 * time.Minute
 )
 
 // generation is consecutive writes of one log. Once it is summarized, it has only fingerprints of their invocation IDs.
@@ -73,9 +72,9 @@ func (g *generation) countWrite(write *Write, results []KeyResult) {
 }
 
 // isFull reports whether a write with the given ModifiedAt starts the next generation.
-func (g *generation) isFull(modifiedAt int64) bool {
+func (g *generation) isFull(modifiedAt int64, limits Limits) bool {
 	isOld := modifiedAt-g.firstModifiedAt >= generationDuration.Milliseconds() && g.keyCount >= minKeyCounts[g.id.log]
-	return isOld || g.writeCount >= maxGenerationWriteCount || g.keyCount >= maxGenerationKeyCount
+	return isOld || g.writeCount >= limits.getGenerationWriteCount() || g.keyCount >= maxGenerationKeyCount
 }
 
 // visitWrites decodes encoded, which follows the write previous. The arguments of visit are valid until it returns.

@@ -44,6 +44,8 @@ const (
 
 // History is safe for concurrent use. It is empty until Load.
 type History struct {
+	limits Limits
+
 	mutex sync.Mutex
 	shard clustermap.ShardID
 	// logs has the generations of each log, oldest first.
@@ -111,7 +113,7 @@ func (h *History) Add(log Log, write *Write, results []KeyResult) {
 	defer h.mutex.Unlock()
 	if count := len(h.logs[log]); count == 0 {
 		h.logs[log] = []*generation{{id: generationID{log: log}}}
-	} else if last := h.logs[log][count-1]; last.isFull(write.ModifiedAt) {
+	} else if last := h.logs[log][count-1]; last.isFull(write.ModifiedAt, h.limits) {
 		h.logs[log] = append(h.logs[log], &generation{id: generationID{log, last.id.number + 1}})
 		h.trimLog(log, write.ModifiedAt)
 	}

@@ -17,12 +17,8 @@ import (
 
 // This file has the stored form of a History, which is also what the children of a split receive.
 
-const (
-	// summarizedOffset is the offset of the only record of a summarized generation.
-	summarizedOffset = math.MaxUint32
-	// fullRecordSize is the size from which a record takes no further write.
-	fullRecordSize = 256 << 10
-)
+// summarizedOffset is the offset of the only record of a summarized generation.
+const summarizedOffset = math.MaxUint32
 
 // summaryID identifies the record of the summary. It is the last in key order, and completes a history.
 var summaryID = generationID{log: logCount}
@@ -67,7 +63,7 @@ func ReadRecord(reader *wire.Reader) Record {
 func (r Record) GetSize() int { return len(r.value) }
 
 // appendRecords appends the records of the generation's bytes from offset, or that of its fingerprints.
-func (g *generation) appendRecords(records []Record, offset int) []Record {
+func (g *generation) appendRecords(records []Record, offset int, limits Limits) []Record {
 	if g.isSummarized {
 		value := wire.AppendUvarint([]byte{codec.RecordVersion1}, g.last.ModifiedAt)
 		for _, fingerprint := range g.fingerprints {
@@ -76,7 +72,7 @@ func (g *generation) appendRecords(records []Record, offset int) []Record {
 		return append(records, Record{g.id, summarizedOffset, value})
 	}
 	for offset < len(g.encoded) {
-		part := selectRecordWrites(g.encoded[offset:])
+		part := selectRecordWrites(g.encoded[offset:], limits.getRecordSize())
 		records = append(records, Record{g.id, uint32(offset), slices.Concat([]byte{codec.RecordVersion1}, part)})
 		offset += len(part)
 	}
@@ -85,7 +81,7 @@ func (g *generation) appendRecords(records []Record, offset int) []Record {
 
 // selectRecordWrites returns the prefix of encoded that belongs in one record. It ends with a whole write, because a
 // child can load its history between the imports of any two records.
-func selectRecordWrites(encoded []byte) []byte {
+func selectRecordWrites(encoded []byte, fullRecordSize int) []byte {
 	if len(encoded) <= fullRecordSize {
 		return encoded
 	}
@@ -156,7 +152,7 @@ func (h *History) Store(batch kv.Batch, hasLevel3 bool) {
 		batch.DeleteSpan(kv.Span{Start: id.append(h.newKeyPrefix()), End: next.append(h.newKeyPrefix())})
 	}
 	for _, changed := range h.store.changed {
-		records, changed.storedSize = changed.appendRecords(records, changed.storedSize), len(changed.encoded)
+		records, changed.storedSize = changed.appendRecords(records, changed.storedSize, h.limits), len(changed.encoded)
 	}
 	for _, record := range records {
 		batch.Set(record.appendKeySuffix(h.newKeyPrefix()), record.value)
@@ -254,7 +250,7 @@ func (h *History) Export(cursor ExportCursor, depth uint64, isFinal bool) (recor
 		if cursor[exported.id] == summarizedOffset {
 			continue
 		}
-		records, cursor[exported.id] = exported.appendRecords(records, cursor[exported.id]), len(exported.encoded)
+		records, cursor[exported.id] = exported.appendRecords(records, cursor[exported.id], h.limits), len(exported.encoded)
 		if exported.isSummarized {
 			cursor[exported.id] = summarizedOffset
 		}

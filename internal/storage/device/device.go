@@ -10,6 +10,9 @@ import (
 // BlockSize is the unit of alignment and of byte counting.
 const BlockSize = 4096
 
+// SectorSize is the unit that a power loss leaves either old or new.
+const SectorSize = 512
+
 // Cause is the reason for an I/O. Its value is stored and sent, so new causes go at the end.
 type Cause uint8
 
@@ -85,7 +88,7 @@ type File interface {
 	// ReadAt fills buffer. It needs no alignment. With CauseScrub it bypasses the page cache.
 	ReadAt(buffer []byte, offset int64, cause Cause) error
 	// WriteAt writes whole blocks from a buffer that AllocateBuffer returned, or from a
-	// block-aligned part of one. Until Sync returns, a crash may keep any subset of the blocks.
+	// block-aligned part of one. Until Sync returns, a crash may keep any subset of the sectors.
 	WriteAt(buffer []byte, offset int64, cause Cause) error
 	// WriteThrough is WriteAt for data that will soon be read. It leaves a copy in the page cache.
 	WriteThrough(buffer []byte, offset int64, cause Cause) error

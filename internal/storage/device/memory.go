@@ -22,6 +22,9 @@ type MemoryDisk struct {
 	files      map[string]*memoryContent
 	capacity   int64
 	crashCount int
+	// tearsBlocks is set by EnableTornBlocks.
+	tearsBlocks bool
+	lastWrite   blockRange
 }
 
 // memoryContent is the content of one file. Absent blocks read as zeros.
@@ -111,6 +114,8 @@ func (d *MemoryDisk) Crash(random *rand.Rand) {
 		for _, change := range content.unsynced {
 			if random.Float64() < keepProbability {
 				content.setBlock(change.index, change.after)
+			} else if d.tearsBlocks && random.IntN(2) == 0 {
+				content.tearBlock(change, random)
 			}
 		}
 		content.unsynced = nil

@@ -154,6 +154,7 @@ func (f *memoryFile) writeAt(buffer []byte, offset int64, _ bool) error {
 		for index := range count {
 			f.content.changeBlock(first+index, new(block(buffer[index*BlockSize:])))
 		}
+		f.backend.disk.lastWrite = blockRange{content: f.content, first: first, count: count}
 		return nil
 	})
 	f.backend.simulateLatency(memoryTransferTime)

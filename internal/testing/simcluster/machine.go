@@ -169,6 +169,7 @@ func (m *Machine) KillProcess() {
 // Kill cuts the machine's power.
 func (m *Machine) Kill() {
 	m.KillProcess()
+	m.SSD.EnableTornBlocks()
 	for _, disk := range m.GetDisks() {
 		disk.Crash(m.cluster.World.Rand)
 	}

@@ -41,6 +41,7 @@ var allFaults = []fault{
 	{"firewalled node", 1, (*round).refuseInboundConnections},
 	{"wrong MTU", 1, (*round).dropLargeMessages},
 	{"slow disk", 3, (*round).slowDisk},
+	{"stalling SSD", 3, (*round).stallSSD},
 	{"hung disk", 2, (*round).hangDisk},
 	{"clock jump", 1, (*round).jumpClock},
 	{"wrong leader clock", 3, (*round).misadjustLeaderClock},
@@ -55,6 +56,7 @@ var allFaults = []fault{
 	{"rollback", 4, (*round).rollBackDisks},
 	{"bit rot", 5, (*round).corruptDisk},
 	{"bad sector", 2, (*round).addBadSector},
+	{"damaged last write", 2, (*round).damageLastWrite},
 	{"damaged files", 2, (*round).damageReplaceableFiles},
 	{"drain", 1, (*round).drainNode},
 	{"cancelled drain", 2, (*round).cancelDrainAfterSplit},
@@ -365,6 +367,10 @@ func (n *round) rollBackDisks(target *simcluster.Machine) {
 	delete(n.copies, target)
 	target.Kill()
 	part, state := choose(n.random, "machine", "machine", "SSD", "capacity disks"), n.getState(target)
+	if state.hasNewAddress {
+		// The copy may have another node ID, and a node refuses to start with the disks of two.
+		part = "machine"
+	}
 	n.logEvent("roll back the %s of %s", part, target.Address)
 	if part != "capacity disks" {
 		target.SSD, target.Store, state.mayWipeSSD = copied.ssd, copied.store, true

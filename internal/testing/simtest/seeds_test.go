@@ -17,6 +17,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/node"
+	"stripeseal/internal/shard/writehistory"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -80,10 +81,12 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 	if hasFault(faults, "bit rot") || hasFault(faults, "bad sector") || hasRollback(faults) {
 		limits.scrubPeriod = scrubPeriod
 	}
-	description := fmt.Sprintf("%d nodes, %d shards, %d capacity disks, throttled: %v, %+v, %+v",
-		options.NodeCount, options.ShardCount, options.CapacityDiskCount, options.IsThrottled, options.Settings, limits)
+	historyLimits := writehistory.Limits{RecordSize: choose(random, 1, 300, 0), GenerationWriteCount: choose(random, 2, 20, 200, 0, 0)}
+	description := fmt.Sprintf("%d nodes, %d shards, %d capacity disks, throttled: %v, %+v, %+v, %+v",
+		options.NodeCount, options.ShardCount, options.CapacityDiskCount, options.IsThrottled, options.Settings, limits, historyLimits)
 	options.Configure = func(config *node.Config) {
 		assignRack(config, limits.rackSize)
+		config.HistoryLimits = historyLimits
 		config.JournalCapacity, config.JournalExtentSize, config.TruncationLogSize = limits.journalCapacity, limits.extentSize, limits.truncationLogSize
 		config.PayloadCacheSize, config.CacheSize, config.SplitTileCount = limits.payloadCacheSize, limits.cacheSize, limits.splitTileCount
 		config.SplitLoad, config.SnapshotChunkSize, config.ScrubPeriod = limits.splitLoad, limits.snapshotChunkSize, limits.scrubPeriod
