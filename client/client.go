@@ -116,9 +116,10 @@ func hasBucket(clusterMap *clustermap.Map, bucket string) bool {
 }
 
 // runWithMap calls operation with a map that has bucket. It calls it again with a refreshed map
-// for as long as it returns errWrongShard, up to the timeout.
+// for as long as it returns errWrongShard, up to the timeout, which each split restarts.
 func (c *Client) runWithMap(ctx context.Context, bucket string, operation func(*clustermap.Map) error) error {
 	var deadline time.Duration
+	shardCount := 0
 	for {
 		clusterMap, err := c.getMapWithBucket(ctx, bucket)
 		if err != nil {
@@ -128,8 +129,8 @@ func (c *Client) runWithMap(ctx context.Context, bucket string, operation func(*
 			return err
 		}
 		switch {
-		case deadline == 0:
-			deadline = c.scheduler.Now() + c.timeout
+		case len(clusterMap.Shards) > shardCount:
+			deadline, shardCount = c.scheduler.Now()+c.timeout, len(clusterMap.Shards)
 		case c.scheduler.Now() >= deadline:
 			return err
 		default:

@@ -6,11 +6,14 @@ import (
 	"time"
 
 	"stripeseal/internal/base/admission"
+	"stripeseal/internal/shard/sequencer"
 )
 
 const (
 	// minPacedDeleteCount is the number of deletes from which a request is paced.
 	minPacedDeleteCount = 32
+	// minPacedPutCount is the number of puts from which a request waits for the followers' indexes.
+	minPacedPutCount = 256
 	// From minPacingPutRate puts a second in a node's replicas, its leaders delete at
 	// least baseDeleteRate tiles a second, plus deletesPerPut for each put. Expiry is thus faster than ingest.
 	minPacingPutRate = 100
@@ -61,5 +64,20 @@ func (m *activityMeter) sampleActivity(diskBytes int64, now time.Duration) {
 func (w *tileWriter) paceDeletes(count int) {
 	if count >= minPacedDeleteCount {
 		_ = w.term.Sleep(w.term.Governor.Reserve(admission.Delete, int64(count))) // The result stands even if the leadership ends.
+	}
+}
+
+// waitForIndexes makes a write with many puts wait while the index of a voter is behind.
+func (w *tileWriter) waitForIndexes(putCount int) error {
+	if putCount < minPacedPutCount {
+		return nil
+	}
+	for deadline := w.term.Now() + sequencer.AdmissionTimeout; ; {
+		if err := w.term.Replica.CheckIndexBacklogs(); err == nil || w.term.Now() >= deadline {
+			return err
+		}
+		if err := w.term.Sleep(sequencer.AdmissionRetryDelay); err != nil {
+			return err
+		}
 	}
 }

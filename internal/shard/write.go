@@ -82,6 +82,9 @@ func (w *tileWriter) runStages(
 		return none, err
 	}
 	write.PutKeys = selectPutKeys(write.Mutations, write.Keys)
+	if err := w.waitForIndexes(len(write.PutKeys)); err != nil {
+		return none, err
+	}
 	w.jobs.Splitter.WaitForCopy(write.Keys)
 	if earlier, err := w.orderer.Begin(write); err != nil {
 		return none, err

@@ -7,6 +7,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -17,7 +18,7 @@ var (
 	ErrNoQuorum = errors.New("fewer than 3 of 5 replicas are reachable")
 	// ErrOverloaded means that too many bytes are uncommitted, or that the index is stalling. It
 	// clears without any action by the state machine.
-	ErrOverloaded = errors.New("replication queue is full")
+	ErrOverloaded = errors.New(protocol.FullQueueMessage)
 	// ErrStagingFull means that fewer than three journals have space for a payload.
 	ErrStagingFull = errors.New("staging is full")
 	// ErrPayloadUnavailable means that no reachable replica has an intact copy of the payload,
@@ -161,6 +162,8 @@ type Replica interface {
 	GetStatus() Status
 	// HasSSDSpace reports whether a quorum of voters has space for a larger index. It takes no lock.
 	HasSSDSpace() bool
+	// CheckIndexBacklogs returns ErrOverloaded while uploads should wait for the index of a member. It takes no lock.
+	CheckIndexBacklogs() error
 	// HasApplied reports whether the StateMachine has loaded or applied the log through position.
 	HasApplied(position LogPosition) bool
 }

@@ -146,6 +146,7 @@ func (h *Host) startTick() {
 	tick := h.tick.Load()
 	h.refreshUsage()
 	h.detectStalledReads(tick)
+	h.updateIndexBacklog(tick)
 	for _, p := range h.peers.list() {
 		p.startTick(tick)
 	}

@@ -95,6 +95,9 @@ type Host struct {
 	slowSSDTick atomic.Int64
 	// unrecordedIdentity belongs to the ticker. It is the journal's identity until its record is started, or empty.
 	unrecordedIdentity string
+	// indexCurrentTick belongs to the ticker. It is the last tick without an index backlog.
+	indexCurrentTick int64
+	hasIndexBacklog  atomic.Bool
 	// readStalls belongs to the ticker.
 	readStalls device.ReadStallDetector
 	// isSuspended is set by SetSuspended.

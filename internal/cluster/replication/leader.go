@@ -191,8 +191,13 @@ func (r *replica) admitProposal(term uint64, size int64, payloadSize int, usesRe
 	if usesReserve || payloadSize == 0 {
 		limit, pendingLimit = reserveLimit, 2*pendingLimit
 	}
-	if pendingSize > 0 && pendingSize+size > pendingLimit || r.waitsForStore() || h.isLogFull(usage, 0) {
-		return 0, ErrOverloaded
+	switch {
+	case r.waitsForStore():
+		return 0, errIndexStalled
+	case pendingSize > 0 && pendingSize+size > pendingLimit:
+		return 0, errApplyBacklog
+	case h.isLogFull(usage, 0):
+		return 0, errLogFull
 	}
 	if payloadSize == 0 {
 		// The active followers stay the same, and keep their latency estimates.

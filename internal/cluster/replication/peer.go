@@ -293,7 +293,7 @@ func (p *peer) sendPending() {
 
 func (p *peer) sendBatch() {
 	h := p.host
-	sent := batch{sender: h.config.NodeID, recipient: p.node, journalPosition: h.getPosition(), space: h.getSpace(), hasHeartbeat: p.isHeartbeatDue, messages: p.messages}
+	sent := batch{sender: h.config.NodeID, recipient: p.node, journalPosition: h.getPosition(), space: h.getSentSpace(), hasHeartbeat: p.isHeartbeatDue, messages: p.messages}
 	sent.skippedTickCount = h.tick.getSkippedCount()
 	if sent.hasHeartbeat {
 		tick := h.tick.Load()

@@ -8,6 +8,8 @@ import (
 
 var (
 	errIndexStalled     = fmt.Errorf("%w: the leader's index takes no writes, because its SSD is full or too slow", ErrOverloaded)
+	errApplyBacklog     = fmt.Errorf("%w: the leader has too many unapplied entries", ErrOverloaded)
+	errLogFull          = fmt.Errorf("%w: the leader's log waits for a flush of the index", ErrOverloaded)
 	errLeaderJournal    = fmt.Errorf("%w: the leader's journal has no space", ErrStagingFull)
 	errFollowerJournals = fmt.Errorf("%w: fewer than %d followers have space in their journals", ErrStagingFull, toleratedFailureCount)
 )

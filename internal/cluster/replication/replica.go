@@ -66,6 +66,8 @@ type replica struct {
 	applyQueue   []*raftpb.Message
 	// applyQueueTick is when the first message of applyQueue was added.
 	applyQueueTick int64
+	// polledApplyBacklog belongs to the ticker. It is the getApplyBacklog of the last poll.
+	polledApplyBacklog int64
 	// configIndex is at least the index of the applied membership.
 	configIndex uint64
 
@@ -290,6 +292,7 @@ func (r *replica) poll(current *clustermap.Map) {
 	}
 	tick := r.host.tick.Load()
 	r.scheduleDeferredApply(tick)
+	r.polledApplyBacklog = r.getApplyBacklog()
 	for _, p := range r.table.Load().peers {
 		p.markNeeded(tick)
 	}

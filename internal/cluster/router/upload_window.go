@@ -25,6 +25,8 @@ const (
 	// hold up other shards. That is longer than a failover, or an overload would admit ever more writes.
 	leaderlessTimeout   = 2 * time.Second
 	leaderCheckInterval = 250 * time.Millisecond
+	// minUploadMutationCount is the number of keys from which a write counts as part of an upload.
+	minUploadMutationCount = 32
 )
 
 // enterUploadWindow waits until a write of size bytes may be sent. The caller notifies ended
@@ -60,6 +62,17 @@ func (r *Router) enterUploadWindow(ctx context.Context, shard clustermap.ShardID
 		}
 	})
 	return ended, nil
+}
+
+// extendUploadTimeout restarts the timeout of an upload's write that a full replication queue has refused, during its
+// first uploadWaitTimeout. An upload is then slowed to the rate of the index.
+func (w *writeState) extendUploadTimeout(response *protocol.Header) {
+	if w.write.MutationCount < minUploadMutationCount || w.isAmbiguous || !response.IsFullQueue() {
+		return
+	}
+	if now := w.router.scheduler.Now(); now+w.timeout < w.calledAt+uploadWaitTimeout {
+		w.startedAt = now
+	}
 }
 
 func (r *Router) hasConfirmedLeader(shard clustermap.ShardID) bool {

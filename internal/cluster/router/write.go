@@ -212,6 +212,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 		if result.IsFinalRefusal(w.fence.Fence) || isFenceRejection(result.Status) {
 			w.rejectionCount++
 		}
+		w.extendUploadTimeout(&result.Header)
 		switch {
 		case err != nil:
 			w.isAmbiguous = true

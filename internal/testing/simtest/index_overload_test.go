@@ -9,15 +9,14 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
 
 // A fast upload of tiny tiles has kept the indexes behind with their compactions for 9 s; see journal/bugs/cluster/tiny-upload-refused.md.
-func TestKnownBugUploadIsRefusedWhileIndexesCompact(t *testing.T) {
+func TestUploadWaitsWhileIndexesCompact(t *testing.T) {
 	t.Parallel()
 	checkUploadDuringIndexOverload(t, 2*time.Second)
-	knownbug.ExpectFailure(t, "the upload was refused.*replication queue is full", func(t *testing.T) { checkUploadDuringIndexOverload(t, 9*time.Second) })
+	checkUploadDuringIndexOverload(t, 9*time.Second)
 }
 
 func checkUploadDuringIndexOverload(t *testing.T, duration time.Duration) {
