@@ -72,6 +72,8 @@ type Config struct {
 	GetNodeSecret func() string
 	// GetAcceptedNodeSecret, unless nil, returns another secret that may have encrypted it.
 	GetAcceptedNodeSecret func() string
+	// MeasureLoad, if not nil, returns the load of the process since its last call. See health.Measurements.
+	MeasureLoad func() (coreCount, bytesPerSecond float64)
 	// Audit is nil if the node keeps no audit log.
 	Audit *audit.Recorder
 	// OnJoined, if not nil, receives the node's map source before the node serves.

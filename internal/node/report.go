@@ -23,6 +23,7 @@ func (n *Node) GetNodeReport() control.NodeReport {
 		StorageEpoch: storage.StorageEpoch, FillPercent: storage.FillPercent, IsFileSystemFull: storage.IsFileSystemFull,
 		CapacityBytes: storage.CapacityBytes, IsRebuilding: storage.IsRebuilding, Groups: n.application.getGroupReports(),
 		Observations: n.Prober.ListObservations(), CheckpointQuotaBytes: n.Shards.GetCheckpointQuota().GetNodeBytes(),
+		Measurements: n.measureSelf(storage.Disks),
 	}
 }
 

@@ -199,15 +199,15 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 		WorkMemorySize: admission.MinMemorySize + int64(p.config.CacheSize/16),
 		OnJoined:       func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure, SetAsideStates: p.directory, Audit: p.audit,
 	}
-	config.listCertificates = tlsConfigs.listCertificates
+	config.listCertificates, config.MeasureLoad = tlsConfigs.listCertificates, new(loadMeter).measureLoad
 	if err := CheckIOErrors(config.Scheduler, endpoint, config.Seeds, p.ioErrorCount); err != nil {
 		return err
 	}
 	if err := p.openDevices(GetStateDirectory(p.config.Directory), &config); err != nil {
 		return err
 	}
-	if p.config.IsVolatile {
-		startHangSignals(&config)
+	if p.config.IsVolatile || p.config.IsThrottled {
+		startFaultSignals(&config)
 	}
 	attachGateway, err := p.startGateway(tlsConfigs)
 	if err != nil {

@@ -8,6 +8,8 @@ const (
 	FaultUnreachable Fault = "unreachable"
 	// FaultFlapping means that the node keeps failing and returning. It may be NodeUp between its outages.
 	FaultFlapping Fault = "flapping"
+	// FaultSlow means that the node's processor, link or SSD is far slower than those of the others. It is NodeUp.
+	FaultSlow Fault = "slow"
 )
 
 // Demotion is the verdict of package health on one node. Its zero value means that the node is not demoted.
@@ -22,6 +24,12 @@ func (d Demotion) String() string { return string(d.Fault) + ": " + d.Evidence }
 
 // IsDemoted reports whether the node leads, and gets new replicas and chunks, only as a last resort.
 func (n *Node) IsDemoted() bool { return n.Demotion.Fault != "" }
+
+// IsSlow reports whether the node is demoted although it works, so that its data still counts.
+func (n *Node) IsSlow() bool { return n.Demotion.Fault == FaultSlow }
+
+// HasSlowChunks reports whether the node gets chunks, and its chunks are read, only as a last resort.
+func (n *Node) HasSlowChunks() bool { return n.IsDemoted() || n.SlowDisk != "" }
 
 // IsDemoted reports whether the map has a demoted node with id. It is false for a nil map.
 func (m *Map) IsDemoted(id NodeID) bool {

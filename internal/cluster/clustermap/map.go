@@ -51,6 +51,8 @@ type Node struct {
 	State      NodeState `json:"state"`
 	// Demotion is ignored by a node of feature level 2, which acts on State alone.
 	Demotion Demotion `json:"demotion,omitzero"`
+	// SlowDisk is "", or the evidence that a capacity disk of a node in normal service is slow.
+	SlowDisk string `json:"slow_disk,omitempty"`
 	// IsDraining marks a node whose replicas and chunks are being moved to other nodes.
 	IsDraining bool `json:"is_draining,omitempty"`
 	// HoldTime is what remains of a maintenance hold, during which a node that is down does not become lost.

@@ -35,6 +35,8 @@ type NodeReport struct {
 	CheckpointQuotaBytes int64 `json:"checkpoint_quota_bytes,omitempty"`
 	// Observations is health.Prober.ListObservations. A node of feature level 2 neither sends nor reads it.
 	Observations []health.Observation `json:"observations,omitempty"`
+	// Measurements is zero below feature level 3.
+	Measurements health.Measurements `json:"measurements,omitzero"`
 }
 
 type heartbeat struct {

@@ -177,6 +177,9 @@ func (l *leader) planNodeStates(current *state, elapsed, stall, holdElapsed time
 		if node.Demotion != record.Demotion && node.IsDemoted() {
 			l.config.Logger.Warn("demoted a node", "id", node.ID, "address", node.Address, "reason", node.Demotion)
 		}
+		if node.SlowDisk != record.SlowDisk && node.SlowDisk != "" {
+			l.config.Logger.Warn("found a slow capacity disk", "id", node.ID, "address", node.Address, "reason", node.SlowDisk)
+		}
 		history := l.judge.GetHistory(node.ID)
 		isHistoryChanged := isHistoryDue(record, history, current.Settings)
 		record.History = history
@@ -202,12 +205,14 @@ func (l *leader) planNodeStates(current *state, elapsed, stall, holdElapsed time
 // buildSurvey uses the nodes whose heartbeats arrive. It requires l.mutex.
 func (l *leader) buildSurvey(current *state) health.Survey {
 	now := l.config.Scheduler.Now()
-	return health.NewSurvey(&current.Map, func(id clustermap.NodeID) []health.Observation {
+	getReport := func(id clustermap.NodeID) NodeReport {
 		if observed := l.getSession(current, id); observed.last != nil && now-observed.unresponsiveSince < downTimeout {
-			return observed.last.Observations
+			return observed.last.NodeReport
 		}
-		return nil
-	})
+		return NodeReport{}
+	}
+	survey := health.NewSurvey(&current.Map, func(id clustermap.NodeID) []health.Observation { return getReport(id).Observations })
+	return survey.WithMeasurements(func(id clustermap.NodeID) health.Measurements { return getReport(id).Measurements })
 }
 
 func getSilenceStep(settings clustermap.Settings) time.Duration {

@@ -23,17 +23,23 @@ const (
 	maxFailedCount = clustermap.VoterCount - clustermap.QuorumSize
 )
 
-// History is the recent outages of a node. The map stores it for the next control leader.
+// History is the recent faults of a node. The map stores it for the next control leader.
 type History struct {
 	OutageCount int `json:"outage_count,omitempty"`
-	// Downtime is their total duration, up to the repair delay.
+	// Downtime is the total duration of the outages, up to the repair delay.
 	Downtime time.Duration `json:"downtime,omitempty"`
+	// SlowCount and SlowDiskCount are the numbers of recent verdicts that the node is slow, and that a capacity disk is.
+	SlowCount     int `json:"slow_count,omitempty"`
+	SlowDiskCount int `json:"slow_disk_count,omitempty"`
 }
 
 func (h History) getBackoff(settings clustermap.Settings) time.Duration {
+	return min(computeBackoff(h.OutageCount-minFlapCount), settings.RepairDelay)
+}
+
+func computeBackoff(doublingCount int) time.Duration {
 	const maxDoublingCount = 16
-	doublingCount := min(max(h.OutageCount-minFlapCount, 0), maxDoublingCount)
-	return min(minBackoff<<doublingCount, maxBackoff, settings.RepairDelay)
+	return min(minBackoff<<min(max(doublingCount, 0), maxDoublingCount), maxBackoff)
 }
 
 // Judge turns a series of surveys into verdicts. Its zero value is that of a new control leader.
@@ -46,7 +52,11 @@ type Judge struct {
 type tracker struct {
 	History
 	incarnation uint64
-	demotion    clustermap.Demotion
+	// demotion is never clustermap.FaultSlow, which slowNode decides.
+	demotion           clustermap.Demotion
+	slowNode, slowDisk slowVerdict
+	// busyTimeLeft is for how much longer the node's load explains its latency.
+	busyTimeLeft time.Duration
 	// isFaulty means that the node was unresponsive, unreachable or failing probes in the last round.
 	isFaulty bool
 	// These are for how long the node has been continuously found unreachable, without an observer, and without a fault.
@@ -55,7 +65,7 @@ type tracker struct {
 
 // Round is the input of Judge.PlanNodes.
 type Round struct {
-	// Survey is of the current map.
+	// Survey is of the current map, with measurements.
 	Survey Survey
 	// Elapsed is the time for which the leader has been observing since the last round.
 	Elapsed time.Duration
@@ -70,10 +80,7 @@ type Round struct {
 func (j *Judge) PlanNodes(planned []clustermap.Node, round Round) {
 	current := round.Survey.clusterMap
 	for _, node := range current.Nodes[len(j.trackers):] {
-		j.trackers = append(j.trackers, tracker{
-			History: round.GetStoredHistory(node.ID), incarnation: node.Incarnation, demotion: node.Demotion,
-			isFaulty: !node.IsInNormalService(),
-		})
+		j.trackers = append(j.trackers, restoreTracker(node, round.GetStoredHistory(node.ID)))
 	}
 	isComparable := !round.IsInMinority && round.Survey.isClusterStable()
 	flapCount := minFlapCount * (1 + j.getMedianOutageCount(planned))
@@ -95,6 +102,17 @@ func (j *Judge) PlanNodes(planned []clustermap.Node, round Round) {
 			planned[index].State = clustermap.NodeLost
 		}
 	}
+	j.planSlowNodes(planned, round)
+}
+
+// restoreTracker returns the state that the previous control leader has left in the map.
+func restoreTracker(node clustermap.Node, history History) tracker {
+	restored := tracker{History: history, incarnation: node.Incarnation, slowDisk: slowVerdict{evidence: node.SlowDisk}}
+	if node.IsSlow() {
+		restored.slowNode.evidence, node.Demotion = node.Demotion.Evidence, clustermap.Demotion{}
+	}
+	restored.demotion, restored.isFaulty = node.Demotion, !node.IsInNormalService()
+	return restored
 }
 
 // GetHistory returns the History of a node of the last round.
@@ -131,7 +149,7 @@ func (t *tracker) observeNode(node *clustermap.Node, round Round, isComparable b
 	if backoff := t.getBackoff(settings); !t.isFaulty && t.workingTime >= backoff {
 		t.demotion = clustermap.Demotion{}
 		if t.workingTime-backoff >= max(minHistoryTime, historyFactor*t.Downtime) {
-			t.History = History{}
+			t.OutageCount, t.Downtime = 0, 0
 		}
 	}
 }

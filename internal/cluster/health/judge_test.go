@@ -15,15 +15,17 @@ const testRepairDelay = 10 * time.Minute
 // model runs a Judge on the probes and heartbeats of a cluster, in rounds of one second.
 type model struct {
 	clustermap.Map
-	judge        Judge
-	observations [][]Observation
-	isCut        func(from, to clustermap.NodeID) bool
+	judge           Judge
+	observations    [][]Observation
+	isCut           func(from, to clustermap.NodeID) bool
+	getMeasurements func(clustermap.NodeID) Measurements
 	// stopped is the nodes that send no heartbeat.
 	stopped []clustermap.NodeID
 }
 
 func newModel(nodeCount int) *model {
 	m := &model{isCut: func(_, _ clustermap.NodeID) bool { return false }}
+	m.getMeasurements = func(clustermap.NodeID) Measurements { return Measurements{} }
 	m.Settings.RepairDelay = testRepairDelay
 	for index := range nodeCount {
 		m.Nodes = append(m.Nodes, clustermap.Node{ID: clustermap.NodeID(index + 1), State: clustermap.NodeUp})
@@ -58,7 +60,8 @@ func (m *model) runFor(duration time.Duration) (demoted []clustermap.NodeID) {
 			}
 		}
 		m.judge.PlanNodes(planned, Round{
-			Survey:  NewSurvey(&m.Map, func(id clustermap.NodeID) []Observation { return m.observations[id-1] }),
+			Survey: NewSurvey(&m.Map, func(id clustermap.NodeID) []Observation { return m.observations[id-1] }).
+				WithMeasurements(m.getMeasurements),
 			Elapsed: time.Second, GetStoredHistory: func(clustermap.NodeID) History { return History{} },
 		})
 		m.Nodes = planned

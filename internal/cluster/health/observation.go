@@ -1,7 +1,8 @@
 // Package health judges each node by what its peers observe of it, against the other nodes.
 //
-// On every node, a Prober exchanges large messages with a few peers and keeps one Observation of each. Heartbeats
-// carry those to the control leader. A Survey of all observations finds the nodes that most of their peers accuse,
+// On every node, a Prober exchanges large messages with a few peers and keeps one Observation of each. Under load
+// it also times small ones. Heartbeats carry the observations and the node's own Measurements to the control leader.
+// A Survey of all observations finds the nodes that most of their peers accuse,
 // while those peers reach the rest. The leader's Judge adds each node's History, and puts its verdict into the
 // cluster map as the node's state and its clustermap.Demotion. All other packages act on the map.
 package health
@@ -40,6 +41,8 @@ type Observation struct {
 	Failures uint32 `json:"failures,omitempty"`
 	// Error describes the latest failure in Failures.
 	Error string `json:"error,omitempty"`
+	// LateCounts covers the last 64 rounds of latency probes.
+	LateCounts LateCounts `json:"late_counts,omitzero"`
 }
 
 func (o Observation) isFailing() bool { return o.Failures&failingMask == failingMask }

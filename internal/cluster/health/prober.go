@@ -41,6 +41,7 @@ type Config struct {
 
 // Prober observes the peers of one node, and answers their probes.
 type Prober struct {
+	*latencyProber
 	config   Config
 	isCutOff atomic.Bool
 
@@ -64,6 +65,8 @@ type target struct {
 	address     string
 }
 
+func newTarget(node *clustermap.Node) target { return target{node.ID, node.Incarnation, node.Address} }
+
 // StartProber answers probes from now on, and sends its own in the background.
 func StartProber(config Config) *Prober {
 	response := [][]byte{wire.AppendUvarint(nil, config.NodeID), probePadding}
@@ -74,7 +77,7 @@ func StartProber(config Config) *Prober {
 			return nil
 		})
 	}
-	prober := &Prober{config: config}
+	prober := &Prober{latencyProber: startLatencyProber(config), config: config}
 	config.Scheduler.Go(func() {
 		for round := int(config.NodeID); ; round++ {
 			sched.Sleep(config.Scheduler, probeInterval)
@@ -96,7 +99,7 @@ func (p *Prober) updateLinks() {
 		if node.State != clustermap.NodeUp && !node.IsDemoted() {
 			continue
 		}
-		next := &link{target: target{id, node.Incarnation, node.Address}, observation: Observation{Node: id}}
+		next := &link{target: newTarget(node), observation: Observation{Node: id}}
 		if index := slices.IndexFunc(previous, func(known *link) bool { return known.target == next.target }); index >= 0 {
 			next = previous[index]
 		}
@@ -174,6 +177,7 @@ func (p *Prober) ListObservations() (observations []Observation) {
 			observations = append(observations, peer.observation)
 		}
 	}
+	p.addLateCounts(observations)
 	return observations
 }
 

@@ -16,6 +16,9 @@ type Survey struct {
 	clusterMap *clustermap.Map
 	// reports has the observations of the node with ID n at index n-1, in the order of their observers.
 	reports [][]report
+	// measurements is indexed like reports, and median has the median of each field. WithMeasurements sets them.
+	measurements []Measurements
+	median       Measurements
 }
 
 // report is one Observation, with all others of its observer.
@@ -80,10 +83,14 @@ func (s Survey) describeAccusers(id clustermap.NodeID, isAccusation func(Observa
 			accusations = append(accusations, received)
 		}
 	}
-	if len(accusations) < minAccuserCount || 2*len(accusations) <= len(reports) {
+	if !isMajority(len(accusations), len(reports)) {
 		return ""
 	}
 	return describeObservers(accusations, len(reports))
+}
+
+func isMajority(accuserCount, observerCount int) bool {
+	return accuserCount >= minAccuserCount && 2*accuserCount > observerCount
 }
 
 func describeObservers(failed []report, observerCount int) string {

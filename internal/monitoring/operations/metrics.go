@@ -175,8 +175,9 @@ func collectNodeConditions(output metricWriter, node *status.Node) {
 	output.writeFlag("cluster_node_ssd_low", "Whether a node's SSD is full or nearly full.", node.SSDFill != "", labels...)
 	output.writeFlag("cluster_node_file_system_full", "Whether the file systems of a node's capacity disks are full.",
 		node.IsFileSystemFull && node.State == clustermap.NodeUp, labels...)
-	output.writeFlag("cluster_node_demoted", "Whether a node is unreachable or flapping.", node.IsDemoted(),
+	output.writeFlag("cluster_node_demoted", "Whether a node is unreachable, flapping or slow.", node.IsDemoted(),
 		append(labels, "fault", string(node.Demotion.Fault))...)
+	output.writeFlag("cluster_node_slow_disk", "Whether a capacity disk of a node is slow.", node.SlowDisk != "", labels...)
 }
 
 // deviceSummary describes the drives of one kind.

@@ -150,6 +150,9 @@ func (s *Status) FormatNotes(node *Node) string {
 	if node.IsDemoted() {
 		notes = append(notes, string(node.Demotion.Fault))
 	}
+	if node.hasSlowDisk() {
+		notes = append(notes, "slow disk")
+	}
 	if node.ID == s.ControlLeader {
 		notes = append(notes, "control leader")
 	}

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"slices"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -22,9 +23,9 @@ func (s *Status) addObservedFaults(v *view) {
 	survey := v.buildSurvey(func(report *NodeReport) []health.Observation { return report.Observations })
 	for index := range s.Nodes {
 		switch node := &s.Nodes[index]; {
-		case !node.IsReachable || node.IsDemoted():
+		case !node.IsReachable || node.IsDemoted() && !node.IsSlow():
 		case node.State == clustermap.NodeUp:
-			node.Demotion = survey.FindFault(node.ID)
+			node.Demotion = cmp.Or(survey.FindFault(node.ID), node.Demotion)
 			node.FailingLinks, node.isPartitioned = survey.DescribeFailingLinks(node.ID)
 		default:
 			node.Demotion = health.FindOwnFault(v.nodes[index].Observations)
@@ -39,14 +40,25 @@ func (v *view) isExcluded(node *clustermap.Node) bool {
 		(node.IsDemoted() || report != nil && health.FindOwnFault(report.Observations).Fault != "")
 }
 
-// addDemotionWarnings names the demoted nodes that are lost. They lower the health only until their data is rebuilt.
+// addDemotionWarnings names the verdicts that do not lower the health. A slow node still has its data, and a lost one
+// lowers it only until its data is rebuilt.
 func (s *Status) addDemotionWarnings() {
-	ids := s.listNodeIDs(func(node *Node) bool { return node.IsDemoted() && node.isLost() })
+	describeDemotion := func(node *Node) string { return "is " + node.Demotion.String() }
+	s.addNodeWarnings("unreachable or flapping", func(node *Node) bool { return node.IsDemoted() && node.isLost() }, describeDemotion)
+	s.addNodeWarnings("slow", (*Node).IsSlow, describeDemotion)
+	s.addNodeWarnings("with a slow capacity disk", (*Node).hasSlowDisk, func(node *Node) string { return "has a slow capacity disk: " + node.SlowDisk })
+}
+
+func (n *Node) hasSlowDisk() bool { return n.SlowDisk != "" }
+
+// addNodeWarnings describes the first nodes that match, and lists all under summary if there are more.
+func (s *Status) addNodeWarnings(summary string, matches func(*Node) bool, describe func(*Node) string) {
+	ids := s.listNodeIDs(matches)
 	for _, id := range ids[:min(len(ids), maxNamedCount)] {
-		s.addWarning("node %d (%s) is %v", id, s.getNode(id).Address, s.getNode(id).Demotion)
+		s.addWarning("node %d (%s) %s", id, s.getNode(id).Address, describe(s.getNode(id)))
 	}
 	if len(ids) > maxNamedCount {
-		s.addWarning("unreachable or flapping: %s (%d in all)", formatNodeIDs(ids), len(ids))
+		s.addWarning("%s: %s (%d in all)", summary, formatNodeIDs(ids), len(ids))
 	}
 }
 

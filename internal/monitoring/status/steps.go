@@ -48,7 +48,10 @@ func (s *Status) ListNextSteps() (steps []string) {
 	} else {
 		addNodeStep((*Node).IsUnresponsive, "Bring back %s with the same disks. Only if they are permanently lost, use `stripeseal recover` and `stripeseal unreadable`.")
 	}
-	addNodeStep((*Node).IsDemoted, "Check the MTU, the firewall and the link of %s, and whether the process keeps restarting.")
+	addNodeStep(func(node *Node) bool { return node.IsDemoted() && !node.IsSlow() },
+		"Check the MTU, the firewall and the link of %s, and whether the process keeps restarting.")
+	addNodeStep((*Node).IsSlow, "Check the processor load, the link and the SSD of %s. Requests avoid a slow node, and `stripeseal node drain ID` moves its data.")
+	addNodeStep((*Node).hasSlowDisk, "Drain and replace the slow capacity disk of %s.")
 	addNodeStep((*Node).hasFailedDevice, "Bring back or replace the failed drives of %s.")
 	isLost := func(node *Node) bool { return node.IsUnresponsive() && node.isLost() }
 	switch {

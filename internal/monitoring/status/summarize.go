@@ -214,7 +214,7 @@ func (s *Status) checkNodes(v *view) {
 		switch {
 		case !report.isInService() && (node.State == clustermap.NodeLost || node.State == clustermap.NodeRemoved):
 		case node.IsDemoted() && node.State == clustermap.NodeLost:
-		case node.IsDemoted():
+		case node.IsDemoted() && !node.IsSlow():
 			problem = "is " + node.Demotion.String()
 		case report == nil:
 			problem = "does not answer"

@@ -108,15 +108,18 @@ type sourceRank int
 const (
 	sourceUp sourceRank = iota
 	sourceUnresponsive
+	sourceDemoted
 	sourceDown
 )
 
 func (f *fetch) getSourceRank(position int) sourceRank {
 	id := f.layout.Chunks[position].Node
-	if node := f.clusterMap.GetNode(id); node == nil || node.State != clustermap.NodeUp {
+	switch node := f.clusterMap.GetNode(id); {
+	case node == nil || node.State != clustermap.NodeUp:
 		return sourceDown
-	}
-	if f.store.health.getNode(id).isUnresponsive && !f.isRelayed(position) {
+	case node.HasSlowChunks():
+		return sourceDemoted
+	case f.store.health.getNode(id).isUnresponsive && !f.isRelayed(position):
 		return sourceUnresponsive
 	}
 	return sourceUp

@@ -16,6 +16,8 @@ const (
 	backgroundHedgeDelay = 5 * time.Second
 	// transferTimePerByte extends the hedge delay of a long range, at 50 MB/s.
 	transferTimePerByte = 20 * time.Nanosecond
+	// One in diskSampleDivisor reads of a node with a slow disk is sent to it. No fetch waits for those.
+	diskSampleDivisor = 16
 )
 
 func (f *fetch) getHedgeDelay() time.Duration {
@@ -33,7 +35,7 @@ func (f *fetch) readTargets() (needsSources bool) {
 		rank := f.getSourceRank(position)
 		worstRank = max(worstRank, rank)
 		// An unresponsive node is still asked, because its response is what clears the mark.
-		if rank != sourceDown {
+		if rank <= sourceUnresponsive || rank == sourceDemoted && f.isDiskSample(position) {
 			f.startRead(position)
 		}
 	}
@@ -64,6 +66,11 @@ func (f *fetch) readTargets() (needsSources bool) {
 		}
 	}
 	return false
+}
+
+// isDiskSample selects the reads that still go to a slow disk, so that its node can tell when it has recovered.
+func (f *fetch) isDiskSample(position int) bool {
+	return f.clusterMap.GetNode(f.layout.Chunks[position].Node).SlowDisk != "" && f.store.Scheduler.Random()%diskSampleDivisor == 0
 }
 
 // waitForTargets reports whether the targets are read. It returns early if a read fails.

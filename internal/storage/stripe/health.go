@@ -49,6 +49,7 @@ type writeRank int
 const (
 	rankHealthy writeRank = iota
 	rankSlow
+	rankDemoted
 	rankFailing
 	rankIneligible
 )
@@ -171,7 +172,9 @@ func (h *health) getWriteRank(node *clustermap.Node, cause device.Cause) writeRa
 		return rankIneligible
 	case now < observed.failingUntil:
 		return rankFailing
-	case now < observed.slowUntil || node.IsDemoted():
+	case node.HasSlowChunks():
+		return rankDemoted
+	case now < observed.slowUntil:
 		return rankSlow
 	default:
 		return rankHealthy

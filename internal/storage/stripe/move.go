@@ -13,7 +13,7 @@ func (s *store) Move(layout *segment.Layout, moves []ChunkMove, write chunkstore
 	writes := make([]chunkWrite, len(moves))
 	for index, move := range moves {
 		node := s.getMap().GetNode(move.Node)
-		if node == nil || s.health.getWriteRank(node, cause) > rankSlow {
+		if node == nil || s.health.getWriteRank(node, cause) > rankDemoted {
 			return Written{}, fmt.Errorf("%w: node %d takes no chunk now", ErrTooFewNodes, move.Node)
 		}
 		writes[index] = chunkWrite{position: move.Position, node: node}

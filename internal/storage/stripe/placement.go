@@ -17,14 +17,14 @@ import (
 func (s *store) ChooseGeometry(cause device.Cause) (segment.Geometry, error) {
 	nodes := s.getMap().Nodes
 	if cause == device.CauseRebalance {
-		isEligible := func(node *clustermap.Node) bool { return s.health.getWriteRank(node, cause) <= rankSlow }
+		isEligible := func(node *clustermap.Node) bool { return s.health.getWriteRank(node, cause) <= rankDemoted }
 		geometry := s.GetGroups().Geometry
 		if geometry.DataCount > 0 && countDestinations(nodes, getRackLimit(nodes, chunkstore.FullPercent), isEligible) >= geometry.GetWidth() {
 			return geometry, nil
 		}
 	}
 	// If too few nodes are healthy, the write is a retry on those that failed.
-	for _, worstRank := range []writeRank{rankSlow, rankFailing} {
+	for _, worstRank := range []writeRank{rankDemoted, rankFailing} {
 		if geometry, isPossible := s.fitGeometry(nodes, cause, worstRank); isPossible {
 			return geometry, nil
 		}
