@@ -39,7 +39,7 @@ def run_shell(script: str) -> None:
 
 def run_stripeseal(*arguments: object) -> str:
     result = subprocess.run([STRIPESEAL, *map(str, arguments)], capture_output=True, text=True, timeout=600)
-    if not result.stdout:
+    if result.returncode != 0 and not result.stdout:
         raise RuntimeError(f"stripeseal {arguments[0]} exited with {result.returncode}: {result.stderr[-500:]}")
     return result.stdout
 

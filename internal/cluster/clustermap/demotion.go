@@ -8,7 +8,7 @@ const (
 	FaultUnreachable Fault = "unreachable"
 	// FaultFlapping means that the node keeps failing and returning. It may be NodeUp between its outages.
 	FaultFlapping Fault = "flapping"
-	// FaultSlow means that the node's processor, link or SSD is far slower than those of the others. It is NodeUp.
+	// FaultSlow means that the node's processor, link or SSD is far slower than those of the others. It changes no NodeState.
 	FaultSlow Fault = "slow"
 )
 

@@ -73,7 +73,7 @@ func (j *Judge) planSlowNodes(planned []clustermap.Node, round Round) {
 			slowCount++
 		}
 		switch node.SlowDisk = ""; {
-		case !node.IsInNormalService():
+		case node.IsDemoted() || node.State == clustermap.NodeLost:
 		case tracked.slowNode.evidence != "":
 			node.Demotion = clustermap.Demotion{Fault: clustermap.FaultSlow, Evidence: tracked.slowNode.evidence}
 		default:

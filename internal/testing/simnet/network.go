@@ -126,7 +126,11 @@ func (n *Network) drawLatency(path link) time.Duration {
 	if path.from == path.to {
 		return time.Microsecond
 	}
-	return minLatency + n.drawDuration(maxLatency-minLatency) + n.extraLatency[path.from] + n.extraLatency[path.to]
+	latency := minLatency + n.drawDuration(maxLatency-minLatency) + n.extraLatency[path.from] + n.extraLatency[path.to]
+	if n.hasFaultyEnd(path, func(node *faultyNode) bool { return n.drawFault(path, node.RetransmissionProbability) }) {
+		latency += retransmissionTimeout
+	}
+	return latency
 }
 
 func (n *Network) drawFault(path link, probability float64) bool {

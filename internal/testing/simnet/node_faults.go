@@ -2,12 +2,16 @@ package simnet
 
 import "time"
 
+const retransmissionTimeout = 200 * time.Millisecond
+
 // NodeFaults are the faults of all links from and to one address, except the link to itself. The zero value has none.
 type NodeFaults struct {
 	// BytesPerSecond, if not 0, limits the bandwidth in each direction. Bodies queue behind each other.
 	BytesPerSecond int
 	// LossProbability is as in Faults.
 	LossProbability float64
+	// RetransmissionProbability delays a body by retransmissionTimeout, as TCP does after the loss of a packet.
+	RetransmissionProbability float64
 	// With a DownTime, the node is isolated for DownTime and then reachable for UpTime, repeatedly.
 	DownTime, UpTime time.Duration
 	// RefusesInbound fails calls to the node with rpc.ErrNotSent, and drops messages to it. The node's own calls

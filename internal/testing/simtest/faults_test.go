@@ -36,6 +36,7 @@ var allFaults = []fault{
 	{"lossy network", 3, (*round).degradeNetwork},
 	{"long delays", 1, (*round).delayMessagesForLong},
 	{"slow node", 1, (*round).limitNodeBandwidth},
+	{"lasting slowness", 2, (*round).slowDownNode},
 	{"lossy node", 1, (*round).dropNodeMessages},
 	{"flapping node", 1, (*round).flapNode},
 	{"firewalled node", 1, (*round).refuseInboundConnections},

@@ -129,6 +129,8 @@ func (r *trial) ObserveLog(record slog.Record) {
 	for attribute := range record.Attrs {
 		if attribute.Key == "job" {
 			name += ": " + attribute.Value.String()
+		} else if demotion, isDemotion := attribute.Value.Any().(clustermap.Demotion); isDemotion {
+			name += ": " + string(demotion.Fault)
 		} else if attribute.Key == "child_count" && attribute.Value.Int64() > 1 {
 			r.coverage["split into several parts"]++
 		}
