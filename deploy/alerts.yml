@@ -40,11 +40,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped."
       - alert: StripesealNodeDemoted
-        expr: max by (job, id, address) (stripeseal_cluster_node_demoted) == 1
+        expr: max by (job, id, address) (stripeseal_cluster_node_demoted{fault!="slow"}) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.id }} ({{ $labels.address }}) is unreachable for its peers, or flapping."
+      - alert: StripesealNodeSlow
+        expr: max by (job, id, address) (stripeseal_cluster_node_demoted{fault="slow"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The processor, link or SSD of node {{ $labels.id }} ({{ $labels.address }}) is slow. `stripeseal status` has the evidence."
+      - alert: StripesealDiskSlow
+        expr: max by (job, id, address) (stripeseal_cluster_node_slow_disk) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "A capacity disk of node {{ $labels.id }} ({{ $labels.address }}) is slow. `stripeseal status` names it."
       - alert: StripesealRepairStalled
         expr: >-
           min by (job) (min_over_time(stripeseal_cluster_degraded_segments[1h])

@@ -12,6 +12,9 @@ import (
 	"stripeseal/internal/storage/device"
 )
 
+// minActiveReadCount confirmed reads between two heartbeats exceed those of the sweeps of an idle cluster.
+const minActiveReadCount = 20
+
 func (n *Node) startProber() {
 	n.Prober = health.StartProber(health.Config{
 		Scheduler: n.config.Scheduler, Server: n.config.Server, Transport: n.config.Transport,
@@ -40,7 +43,8 @@ func (n *Node) measureSelf(disks []chunkstore.DiskStatus) (measured health.Measu
 		}
 	}
 	measured.PauseCount = n.Prober.CountPauses()
-	if n.Host.IsActive() {
+	confirmationID := n.Host.GetLastConfirmationID()
+	if confirmationID-n.lastConfirmationID.Swap(confirmationID) >= minActiveReadCount || n.config.governor.IsPacing() {
 		n.Prober.NoteActivity()
 	}
 	// A busy gateway has no active replica, but its peers probe it.

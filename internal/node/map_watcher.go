@@ -23,6 +23,7 @@ func (n *Node) runMapWatcher() {
 		}
 		current := n.Agent.GetMap()
 		n.recordNodeChanges(previous, current)
+		n.Prober.DiscardBacklogs(previous, current)
 		previous = current
 		for _, shard := range slices.Concat([]clustermap.Shard{current.Control}, current.Shards, current.PendingShards) {
 			if bootstrapped[shard.ID] <= shard.Recovery.Generation && slices.Contains(shard.BootstrapNodes, self) {

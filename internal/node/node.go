@@ -124,6 +124,8 @@ type Node struct {
 	clientServer *rpc.DeferredServer
 	// ssdFileReplacement is nil, or an error that matches device.ErrFileReplaced.
 	ssdFileReplacement atomic.Pointer[error]
+	// lastConfirmationID is that of the last heartbeat.
+	lastConfirmationID atomic.Uint64
 	// suspensionMutex orders the calls of updateSuspension.
 	suspensionMutex sync.Mutex
 }

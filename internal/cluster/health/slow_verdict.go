@@ -10,6 +10,8 @@ import (
 const (
 	// deviceConfirmationTime exceeds one stall of a device, which can delay many concurrent operations.
 	deviceConfirmationTime = 2 * time.Second
+	// evidenceUpdateTime is when the first evidence is replaced, which may predate the slow node's own measurements.
+	evidenceUpdateTime = 5 * time.Second
 	// busyLingerTime is how long the late probes of a busy node remain in the observations.
 	busyLingerTime = suspicionTime + 3*time.Second
 	// slowHistoryTime without evidence ends the count of a node's verdicts.
@@ -42,6 +44,8 @@ func (v *slowVerdict) update(evidence string, elapsed, minAccusedTime time.Durat
 	case v.evidence == "" && evidence != "" && v.accusedTime >= minAccusedTime:
 		v.evidence = evidence
 		*verdictCount++
+	case v.accusedTime >= evidenceUpdateTime && v.accusedTime-elapsed < evidenceUpdateTime:
+		v.evidence = evidence
 	case v.clearTime >= slowHistoryTime:
 		v.evidence, *verdictCount = "", 0
 	case v.clearTime >= computeBackoff(*verdictCount-1):

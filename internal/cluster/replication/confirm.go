@@ -102,6 +102,13 @@ func (r *replica) queueCheck(term uint64, listener ConfirmationListener) *confir
 	return check
 }
 
+// GetLastConfirmationID returns a number that grows by one for each confirmation of a leadership. It does not block.
+func (h *Host) GetLastConfirmationID() uint64 {
+	h.confirmer.mutex.Lock()
+	defer h.confirmer.mutex.Unlock()
+	return h.confirmer.nextID
+}
+
 // Start implements rpc.Starter. If a round is running, its end starts the next one.
 func (c *confirmer) Start() {
 	c.mutex.Lock()

@@ -60,9 +60,6 @@ func (h *Host) noteActivity() {
 	}
 }
 
-// IsActive reports whether a group of the node has lately had a write or a read. It does not block.
-func (h *Host) IsActive() bool { return h.isActive(h.tick.Load()) }
-
 func (h *Host) isActive(tick int64) bool { return tick-h.activeTick.Load() < activityLingerTicks }
 
 // planPeriod returns the period that starts at tick. An idle period ends when a live peer would

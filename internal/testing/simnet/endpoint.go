@@ -113,7 +113,7 @@ func (e *Endpoint) Call(ctx context.Context, address string, method rpc.Method, 
 	}
 	e.network.transmit(path, pending, len(request.Body), func() { e.deliverRequest(peer, address, method, request, pending) })
 	startedAt := e.process.Now()
-	lastReceivedAt := startedAt
+	lastReceivedAt, resetCount := startedAt, e.network.countResets(path)
 	for !pending.isFinished {
 		now := e.process.Now()
 		isReachable := e.hasRoundTrip(address)
@@ -125,13 +125,21 @@ func (e *Endpoint) Call(ctx context.Context, address string, method rpc.Method, 
 			pending.finish(nil, ctx.Err())
 		case now-startedAt >= timeout:
 			pending.finish(nil, rpc.ErrTimeout)
-		case isReachable && peer != nil && !peer.isAlive(), now-lastReceivedAt >= rpc.SilenceTimeout:
+		case isReachable && peer != nil && !peer.isAlive(), now-lastReceivedAt >= rpc.SilenceTimeout, e.network.countResets(path) != resetCount:
 			pending.finish(nil, rpc.ErrConnectionLost)
 		default:
 			pending.signal.Wait(ctx, min(probeInterval, timeout-(now-startedAt)))
 		}
 	}
 	return pending.response, pending.err
+}
+
+// ResetConnections implements rpc.Transport. What was queued on a slow link still arrives, but delays nothing else.
+func (e *Endpoint) ResetConnections(address string) {
+	e.network.resetCounts[link{e.address, address}]++
+	if node := e.network.faultyNodes[address]; node != nil {
+		node.sendIdleAt, node.receiveIdleAt = 0, 0
+	}
 }
 
 // StartCall implements rpc.Transport. It overwrites the response once that is invalid.

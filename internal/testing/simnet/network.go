@@ -40,6 +40,8 @@ type Network struct {
 	isIsolated   map[string]bool
 	extraLatency map[string]time.Duration
 	faultyNodes  map[string]*faultyNode
+	// resetCounts counts the calls of ResetConnections. The link of an address to itself stands for all its links.
+	resetCounts map[link]int
 	// heldPackets retries the requests and responses that met a partition.
 	heldPackets []func()
 }
@@ -52,6 +54,7 @@ func New(world *sim.World) *Network {
 		isBlocked:    map[link]bool{},
 		isIsolated:   map[string]bool{},
 		extraLatency: map[string]time.Duration{},
+		resetCounts:  map[link]int{},
 		faultyNodes:  map[string]*faultyNode{},
 	}
 }
@@ -111,6 +114,13 @@ func (n *Network) releaseHeldPackets() {
 		n.world.After(n.drawDuration(maxLatency), retry)
 	}
 	n.heldPackets = nil
+}
+
+func (n *Network) countResets(path link) int {
+	if path.from == path.to {
+		return 0
+	}
+	return n.resetCounts[path] + n.resetCounts[link{path.from, path.from}] + n.resetCounts[link{path.to, path.to}]
 }
 
 func (n *Network) isCut(path link) bool {

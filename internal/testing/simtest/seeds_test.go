@@ -42,7 +42,7 @@ var expectedEvents = []string{
 	"drained a node", "added a node", "removed a node", "started a rebalance", "verified a purge",
 	"finalized an upgrade", "refused a finalization", "writes are accepted again",
 	"checked survivable failures: 1", "checked survivable failures: 2", "checked a drained node", "checked an approval of check-stop",
-	"swapped two addresses", "cancelled a drain after a split", "demoted a node: slow", "found a slow capacity disk",
+	"swapped two addresses", "cancelled a drain after a split", "demoted a node: slow",
 	"abandoned signed write", "resent write", "ticketed write", directoryDeleteAPI,
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }

@@ -190,6 +190,9 @@ func (c *outgoingConnection) closeLocked(cause error) {
 	go func() {
 		// Once the socket is closed, no write reads the bodies of the calls.
 		if socket != nil {
+			if errors.Is(cause, errConnectionReset) || errors.Is(cause, errPeerUnresponsive) {
+				discardUnsentOnClose(socket.tcp)
+			}
 			socket.close()
 		}
 		for _, call := range calls {

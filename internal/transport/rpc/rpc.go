@@ -121,4 +121,7 @@ type Transport interface {
 	// at once because the queue is full or the peer is known to be unreachable. Messages may also
 	// be lost later, and may be duplicated or reordered across reconnections.
 	Send(address string, method Method, body ...[]byte) bool
+	// ResetConnections fails the calls to address, and discards what is queued for it. With the process's own
+	// address, it resets every connection, also those that others have opened.
+	ResetConnections(address string)
 }
