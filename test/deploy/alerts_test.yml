@@ -75,3 +75,20 @@ tests:
         exp_alerts:
           - exp_labels: {job: cluster, id: "7", address: g, severity: warning}
             exp_annotations: {summary: "Node 7 (g) is unreachable for its peers, or flapping."}
+  - name: a slow node and a slow disk are named at once
+    interval: 1m
+    input_series:
+      - {series: 'stripeseal_cluster_node_demoted{job="cluster", instance="a", id="7", address="g", fault="slow"}', values: 1 1}
+      - {series: 'stripeseal_cluster_node_slow_disk{job="cluster", instance="a", id="8", address="h"}', values: 1 1}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: StripesealNodeDemoted}
+      - eval_time: 0m
+        alertname: StripesealNodeSlow
+        exp_alerts:
+          - exp_labels: {job: cluster, id: "7", address: g, severity: warning}
+            exp_annotations: {summary: "The processor, link or SSD of node 7 (g) is slow. `stripeseal status` has the evidence."}
+      - eval_time: 0m
+        alertname: StripesealDiskSlow
+        exp_alerts:
+          - exp_labels: {job: cluster, id: "8", address: h, severity: warning}
+            exp_annotations: {summary: "A capacity disk of node 8 (h) is slow. `stripeseal status` names it."}
