@@ -38,7 +38,8 @@ def run_shell(script: str) -> None:
 
 
 def run_stripeseal(*arguments: object) -> str:
-    result = subprocess.run([STRIPESEAL, *map(str, arguments)], capture_output=True, text=True, timeout=600)
+    command = [STRIPESEAL, *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=600, check=False)
     if result.returncode != 0 and not result.stdout:
         raise RuntimeError(f"stripeseal {arguments[0]} exited with {result.returncode}: {result.stderr[-500:]}")
     return result.stdout
@@ -182,7 +183,10 @@ def compare_operation(faulty: Any, control: Any, measured_seconds: int) -> str:
     """Returns the table cells of the median and the worst p99 of the windows."""
     start = WARMUP_SECONDS + REACTION_SECONDS
     faulty_windows, control_windows = (
-        [second["window_p99_ms"] for second in report["timeline"][start + WINDOW_SECONDS - 1 : start + measured_seconds]]
+        [
+            second["window_p99_ms"]
+            for second in report["timeline"][start + WINDOW_SECONDS - 1 : start + measured_seconds]
+        ]
         for report in (faulty, control)
     )
     medians = statistics.median(faulty_windows), statistics.median(control_windows)
