@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/pprof"
+	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/heap"
@@ -26,13 +27,15 @@ const benchHeapHeadroom = 2 << 30
 
 type benchCommand struct {
 	connectionFlags
-	UsesS3         bool     `name:"s3" help:"Use the S3 endpoints of the cluster instead of the Go client."`
-	Endpoints      []string `name:"endpoint" placeholder:"URL" help:"Use these S3 endpoints. Without --dir, the credential is read from STRIPESEAL_ACCESS_KEY and STRIPESEAL_SECRET_KEY."`
-	Region         string   `default:"us-east-1" help:"Region of S3 signatures."`
-	Bucket         string   `default:"bench" help:"Bucket to write to; it is created if needed."`
-	BulkCredential string   `enum:"same,own" default:"same" help:"Credential of --samplers and --bulk-scans: ${enum}. With own, one is created for the run."`
-	JSON           bool     `name:"json" help:"Print the report as JSON."`
-	CPUProfile     string   `name:"cpu-profile" type:"path" placeholder:"FILE" help:"Write a CPU profile of the generator."`
+	UsesS3         bool          `name:"s3" help:"Use the S3 endpoints of the cluster instead of the Go client."`
+	Endpoints      []string      `name:"endpoint" placeholder:"URL" help:"Use these S3 endpoints. Without --dir, the credential is read from STRIPESEAL_ACCESS_KEY and STRIPESEAL_SECRET_KEY."`
+	Region         string        `default:"us-east-1" help:"Region of S3 signatures."`
+	S3Timeout      time.Duration `name:"s3-timeout" default:"30s" help:"Timeout of each attempt of an S3 request."`
+	S3Retries      uint8         `name:"s3-retries" help:"Repeat a failed S3 request up to this many times, with the backoff of the AWS SDKs."`
+	Bucket         string        `default:"bench" help:"Bucket to write to; it is created if needed."`
+	BulkCredential string        `enum:"same,own" default:"same" help:"Credential of --samplers and --bulk-scans: ${enum}. With own, one is created for the run."`
+	JSON           bool          `name:"json" help:"Print the report as JSON."`
+	CPUProfile     string        `name:"cpu-profile" type:"path" placeholder:"FILE" help:"Write a CPU profile of the generator."`
 	bench.Config
 }
 
@@ -113,7 +116,7 @@ func (c *benchCommand) openTarget(ctx context.Context, keys keyPair) (store targ
 
 func (c *benchCommand) openS3(ctx context.Context, keys keyPair) (_ *target.S3, err error) {
 	config := target.S3Config{
-		Endpoints: c.Endpoints, Bucket: c.Bucket, Region: c.Region,
+		Endpoints: c.Endpoints, Bucket: c.Bucket, Region: c.Region, Timeout: c.S3Timeout, RetryCount: int(c.S3Retries),
 		AccessKey: os.Getenv(accessKeyVariable), SecretKey: os.Getenv(secretKeyVariable),
 	}
 	if c.Directory != "" {

@@ -1,10 +1,13 @@
 package target
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"net/url"
 	"strings"
 	"sync"
@@ -18,7 +21,9 @@ import (
 )
 
 const (
-	s3Timeout         = 30 * time.Second
+	defaultS3Timeout = 30 * time.Second
+	// firstRetryBackoff is that of the standard mode of the AWS SDKs.
+	firstRetryBackoff = time.Second
 	maxConnections    = 1024 // for each endpoint
 	maxIdleTime       = 50 * time.Second
 	dialFailureDelay  = time.Second
@@ -37,13 +42,18 @@ type S3Config struct {
 	Bucket, Region       string
 	AccessKey, SecretKey string
 	TLS                  *tls.Config
+	// Timeout limits each attempt of a request. Zero means defaultS3Timeout.
+	Timeout time.Duration
+	// RetryCount is the number of further attempts after a timeout, a lost connection or a status of 500 or more.
+	RetryCount int
 }
 
 // S3 is a Target that sends path-style requests with an unsigned payload over persistent HTTP/1.1
 // connections, to its endpoints in turn. It skips an endpoint that refuses connections, as a load
-// balancer would, and never repeats a request that was sent.
+// balancer would, and repeats a request that was sent only with a RetryCount.
 type S3 struct {
 	bucketPath   string
+	retryCount   int
 	endpoints    []*endpoint
 	requestCount atomic.Uint64
 	exchanges    sync.Pool
@@ -71,7 +81,11 @@ func NewS3(config S3Config) (*S3, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no S3 endpoint is given")
 	}
-	s := &S3{bucketPath: "/" + config.Bucket}
+	s := &S3{bucketPath: "/" + config.Bucket, retryCount: config.RetryCount}
+	timeout, connectionCount := cmp.Or(config.Timeout, defaultS3Timeout), maxConnections
+	if config.RetryCount > 0 {
+		connectionCount = math.MaxInt // Independent callers share no pool that would limit a storm of retries.
+	}
 	s.exchanges.New = func() any {
 		return &exchange{signer: sigv4.NewSigner(config.AccessKey, config.SecretKey, config.Region)}
 	}
@@ -87,7 +101,7 @@ func NewS3(config S3Config) (*S3, error) {
 		}
 		s.endpoints = append(s.endpoints, &endpoint{scheme: parsed.Scheme, host: parsed.Host, limit: limit, client: &fasthttp.HostClient{
 			Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, TLSConfig: config.TLS, Dial: dialEndpoint,
-			MaxIdleConnDuration: maxIdleTime, MaxConns: maxConnections, MaxConnWaitTimeout: s3Timeout, ReadTimeout: s3Timeout, WriteTimeout: s3Timeout,
+			MaxIdleConnDuration: maxIdleTime, MaxConns: connectionCount, MaxConnWaitTimeout: timeout, ReadTimeout: timeout, WriteTimeout: timeout,
 			ReadBufferSize: 32 << 10, WriteBufferSize: 32 << 10, MaxIdemponentCallAttempts: 1,
 			NoDefaultUserAgentHeader: true, DisablePathNormalizing: true,
 			// As in net/http. The default would keep using every connection that a burst has opened.
@@ -99,6 +113,24 @@ func NewS3(config S3Config) (*S3, error) {
 
 // send performs one request, and passes the body of a successful response to consume, if not nil.
 func (s *S3) send(ctx context.Context, request sigv4.Request, body []byte, consume func([]byte) error) error {
+	// A later refusal says nothing about an attempt that may have had an effect.
+	var unknownOutcome error
+	for retryCount := 0; ; retryCount++ {
+		err := s.sendOnce(ctx, request, body, consume)
+		if errors.Is(err, ErrConnectionFailed) || errors.Is(err, errServerFailed) {
+			unknownOutcome = err
+		} else if !errors.Is(err, client.ErrRefused) {
+			return err
+		}
+		if retryCount >= s.retryCount {
+			return cmp.Or(unknownOutcome, err)
+		}
+		const maxDoublingCount = 4
+		time.Sleep(rand.N(firstRetryBackoff << min(retryCount, maxDoublingCount)))
+	}
+}
+
+func (s *S3) sendOnce(ctx context.Context, request sigv4.Request, body []byte, consume func([]byte) error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
