@@ -14,6 +14,7 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 	p.gateway = s3.NewServer(s3.Config{
 		Logger: p.logger, TLS: tlsConfigs.S3, Domains: p.config.S3Domains, ExtraHandler: p.service, GetTime: p.getTime, Audit: p.audit,
 		HasCurrentCredentials: func() bool { return p.node.Load().Agent.HasCurrentCredentials() },
+		IsCongested:           func() bool { return p.node.Load().Prober.IsCongested() },
 	})
 	if p.config.S3Address != "" {
 		listener, err := net.Listen("tcp", p.config.S3Address)

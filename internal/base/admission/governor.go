@@ -1,5 +1,5 @@
-// Package admission decides how fast a node does background work, and how much memory its requests
-// and jobs may hold.
+// Package admission decides how fast a node does background work, how many requests its gateway takes under
+// overload, and how much memory its requests and jobs may hold.
 package admission
 
 import (

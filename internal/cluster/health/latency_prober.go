@@ -193,9 +193,21 @@ func (p *latencyProber) recordResult(peer *latencyLink, sentAt time.Duration, er
 		peer.window.setLatency(p.round, peer.latency)
 	}
 	if isLate && !p.linkMap.IsDemoted(peer.id) && !p.linkMap.IsDemoted(p.config.NodeID) &&
-		peer.latency >= suspicionFactor*getMedianOf(p.links, func(other *latencyLink) time.Duration { return other.latency }) {
+		peer.latency >= suspicionFactor*p.getMedianLatency() {
 		p.ownRateEnds[rateSuspicious] = now + suspicionTime
 	}
+}
+
+// getMedianLatency requires p.mutex.
+func (p *latencyProber) getMedianLatency() time.Duration {
+	return getMedianOf(p.links, func(peer *latencyLink) time.Duration { return peer.latency })
+}
+
+// IsCongested reports whether the latest probes of half of the peers have queued for a processor or a link. It does not block.
+func (p *latencyProber) IsCongested() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.getMedianLatency() >= firstLateThreshold
 }
 
 // addLateCounts sets the LateCounts of observations.

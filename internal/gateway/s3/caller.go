@@ -58,9 +58,7 @@ func (c *callerStream) Confirm(since, timeout time.Duration) (time.Duration, err
 		return 0, fmt.Errorf("probe the caller: %w", err)
 	}
 	for {
-		state := socketClosed
-		_ = c.socket.Control(func(descriptor uintptr) { state = getSocketState(int(descriptor)) }) // Fails only after Close.
-		elapsed := time.Since(start)
+		state, elapsed := c.socket.getState(), time.Since(start)
 		switch {
 		case state == socketAcknowledged:
 			return openAt, nil
@@ -71,6 +69,12 @@ func (c *callerStream) Confirm(since, timeout time.Duration) (time.Duration, err
 		}
 		time.Sleep(min(max(elapsed/4, minAcknowledgementPollInterval), maxAcknowledgementPollInterval))
 	}
+}
+
+func (s *callerSocket) getState() socketState {
+	state := socketClosed
+	_ = s.Control(func(descriptor uintptr) { state = getSocketState(int(descriptor)) }) // Fails only after Close.
+	return state
 }
 
 // sendProbe returns a time after since at which the socket sent data. Once statusLinePrefix is used up, it

@@ -10,6 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/sched"
 )
 
 // No goroutine waits for the tile of a GetObject or a HeadObject. The handler starts the read and returns,
@@ -22,8 +23,9 @@ type deferredResponse struct {
 	// While unsent is not zero, the rest of the connection's state belongs to the read.
 	unsent sync.WaitGroup
 	// handleResult is finishRead, allocated once.
-	handleResult func(*client.Result)
-	isInfoOnly   bool
+	handleResult  func(*client.Result)
+	isInfoOnly    bool
+	readStartedAt time.Duration
 	// isLast means that the connection ends with the response.
 	isLast   bool
 	isHTTP11 bool
@@ -61,13 +63,14 @@ func (c *connection) startRead(exchange *fasthttp.RequestCtx) {
 
 func (c *connection) requestTile(isInfoOnly bool) {
 	r := &c.request
-	c.isInfoOnly = isInfoOnly
+	c.isInfoOnly, c.readStartedAt = isInfoOnly, c.enterLimiter(&r.server.reads)
 	r.server.store.StartReadFor(c.readOrigin.AccessKey, r.bucket, r.key, isInfoOnly, c.handleResult)
 }
 
 // finishRead never blocks.
 func (c *connection) finishRead(result *client.Result) {
 	r := &c.request
+	r.server.reads.FinishRequest(c.readStartedAt, sched.Real{}.Now(), result.Err == nil || errors.Is(result.Err, client.ErrNotFound))
 	switch {
 	case errors.Is(result.Err, client.ErrLargeObject), result.Info.IsLarge() && r.Query.Has(partNumberParameter):
 		go c.finishLargeRead()

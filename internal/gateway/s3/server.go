@@ -26,6 +26,7 @@ import (
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/admission"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/audit"
@@ -75,6 +76,9 @@ type Store interface {
 
 // Config configures a Server. Zero values mean the defaults.
 type Config struct {
+	// IsCongested tells reads that wait for processors or links from those that wait for disks, whose queues protect
+	// viewers. Only the former are limited. See admission.Limiter.
+	IsCongested func() bool
 	// Client is a *client.Client. If it is nil, S3 requests wait for Server.Attach.
 	Client Store
 	// Maps provides the credentials and the CORS rules.
@@ -114,7 +118,7 @@ type Server struct {
 	workMemory     resourcePool
 	connections    resourcePool
 	admissionQueue admissionQueue
-	puts           putLimiter
+	puts, reads    admission.Limiter
 	credentials    credentialSource
 	// corsCache maps a bucket name to its *corsConfiguration.
 	corsCache sync.Map
@@ -151,6 +155,7 @@ func NewServer(config Config) *Server {
 		credentials:  credentialSource{isCurrent: config.HasCurrentCredentials},
 		extraHandler: fasthttpadaptor.NewFastHTTPHandler(config.ExtraHandler),
 	}
+	server.reads.IsCongested = config.IsCongested
 	if config.Client != nil {
 		server.Attach(config.Client, config.Maps)
 	}
@@ -292,7 +297,7 @@ func (r *request) admit() error {
 	}
 	r.applyCORS(r.Method, "")
 	for _, step := range [...]func(*request) error{
-		(*request).checkPutLimit, (*request).authenticate, (*request).noteSignatureAge,
+		(*request).checkOverload, (*request).authenticate, (*request).noteSignatureAge,
 		(*request).admitConnection,
 		(*request).checkHeaders, (*request).route, (*request).authorize, (*request).parseTicket,
 		(*request).identifyWrite, (*request).prepareBody,

@@ -102,9 +102,8 @@ func (r *request) putTile() (err error) {
 	if r.body.algorithm != nil {
 		tile.Attributes.ChecksumAlgorithm, tile.Attributes.Checksum = r.body.algorithm.name, r.body.checksum
 	}
-	startedAt := sched.Real{}.Now()
-	r.server.puts.startPut(startedAt)
-	defer func() { r.server.puts.finishPut(startedAt, sched.Real{}.Now(), err == nil) }()
+	startedAt := r.connection.enterLimiter(&r.server.puts)
+	defer func() { r.server.puts.FinishRequest(startedAt, sched.Real{}.Now(), err == nil) }()
 	info, err := r.server.store.Put(r.connection.ctx, r.bucket, tile)
 	if err != nil {
 		return err

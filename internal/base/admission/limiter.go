@@ -1,0 +1,127 @@
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A limit starts once most requests have exceeded targetTime in consecutive intervals, while those in
+	// flight have grown by a quarter. The backlog of a failover shrinks, and that of a closed loop is constant.
+	targetTime    = 250 * time.Millisecond
+	limitInterval = 100 * time.Millisecond
+	// maxUnlimitedCount requests in flight never start a limit that way.
+	maxUnlimitedCount = 512
+	// Growth during minFailoverTime without any success does not count.
+	minFailoverTime = 500 * time.Millisecond
+	// A limit also starts if minStalledCount requests are in flight, and none has finished for maxFailoverTime. The
+	// callers of such a backlog would time out and retry faster than it is served.
+	maxFailoverTime = 2 * time.Second
+	minStalledCount = 256
+	// A limit ends when it has grown beyond maxLimit, or after limitIdleTimeout without a request.
+	minLimit         = 32
+	maxLimit         = 4096
+	limitIdleTimeout = 2 * time.Second
+)
+
+// Limiter limits a gateway's requests of one kind in flight to what completes within targetTime, but only while the
+// cluster is overloaded. Its zero value has no limit. See journal/decisions/overload.md.
+type Limiter struct {
+	// IsCongested, unless nil, must return true for requests to count as slow. It must not block.
+	IsCongested func() bool
+
+	// limit is 0 while there is none.
+	limit, inFlightCount atomic.Int64
+	// Failed requests are not counted, so that an unavailable shard does not limit the others.
+	successCount, slowCount atomic.Int64
+	// intervalStart is the time of a success. finishedAt is that of the last result, or the end of an idle time.
+	intervalStart, finishedAt atomic.Int64
+	// The last stall has ended with stalledCount requests in flight. Those that have waited in the kernel arrive until backlogEnd.
+	stalledCount, backlogEnd atomic.Int64
+
+	// mutex orders the changes of limit.
+	mutex sync.Mutex
+	// slowInFlightCount is 0, or the least inFlightCount at the ends of the consecutive slow intervals.
+	slowInFlightCount int64
+}
+
+// HasLimit reports whether the cluster is overloaded, or has lately been.
+func (l *Limiter) HasLimit() bool { return l.limit.Load() > 0 }
+
+// IsFull reports whether a new request must be refused.
+func (l *Limiter) IsFull() bool {
+	limit := l.limit.Load()
+	return limit > 0 && l.inFlightCount.Load() >= limit
+}
+
+// StartRequest follows the receipt of the body, so that slow callers do not count. The request has waited for up to
+// queuedTime before the gateway read it. FinishRequest must follow.
+func (l *Limiter) StartRequest(now, queuedTime time.Duration) {
+	count, finishedAt := l.inFlightCount.Add(1), time.Duration(l.finishedAt.Load())
+	if count == 1 && now-finishedAt > time.Millisecond {
+		if now-finishedAt > limitIdleTimeout {
+			l.resetLimit(0)
+		}
+		finishedAt = max(finishedAt, now-queuedTime)
+		l.finishedAt.Store(int64(finishedAt))
+	}
+	isStalled := now-finishedAt > maxFailoverTime || now < time.Duration(l.backlogEnd.Load()) && count > l.stalledCount.Load()*5/4
+	if isStalled && count >= minStalledCount && !l.HasLimit() {
+		l.resetLimit(minLimit)
+	}
+}
+
+func (l *Limiter) resetLimit(limit int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.limit.Store(limit)
+	l.slowInFlightCount = 0
+}
+
+// FinishRequest takes the time of StartRequest as startedAt.
+func (l *Limiter) FinishRequest(startedAt, now time.Duration, isSuccess bool) {
+	if gap := now - time.Duration(l.finishedAt.Load()); gap > time.Millisecond {
+		if l.finishedAt.Store(int64(now)); gap > maxFailoverTime {
+			l.stalledCount.Store(l.inFlightCount.Load())
+			l.backlogEnd.Store(int64(now + maxFailoverTime))
+		}
+	}
+	l.inFlightCount.Add(-1)
+	if !isSuccess {
+		return
+	}
+	if l.successCount.Add(1); now-startedAt > targetTime {
+		l.slowCount.Add(1)
+	}
+	start := l.intervalStart.Load()
+	if elapsed := now - time.Duration(start); elapsed >= limitInterval && l.intervalStart.CompareAndSwap(start, int64(now)) {
+		l.endInterval(elapsed)
+	}
+}
+
+func (l *Limiter) endInterval(elapsed time.Duration) {
+	successCount := l.successCount.Swap(0)
+	isSlow := 2*l.slowCount.Swap(0) > successCount && (l.IsCongested == nil || l.IsCongested())
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	limit, inFlightCount := l.limit.Load(), l.inFlightCount.Load()
+	// This many would complete within the target time.
+	timelyCount := successCount * int64(targetTime) / int64(elapsed)
+	switch {
+	case !isSlow:
+		if l.slowInFlightCount = 0; limit > 0 {
+			limit = max(limit+limit/32, timelyCount)
+		}
+		if limit > maxLimit && 2*inFlightCount < limit {
+			limit = 0
+		}
+	case limit == 0 && elapsed > minFailoverTime:
+		l.slowInFlightCount = inFlightCount
+	case limit > 0 || l.slowInFlightCount > 0 && inFlightCount > max(l.slowInFlightCount*5/4, maxUnlimitedCount):
+		limit = max(timelyCount, minLimit)
+	case l.slowInFlightCount == 0 || inFlightCount < l.slowInFlightCount:
+		l.slowInFlightCount = inFlightCount
+	}
+	l.limit.Store(limit)
+}

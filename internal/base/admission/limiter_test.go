@@ -1,0 +1,98 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func checkCondition(t *testing.T, description string, actual, expected bool) {
+	t.Helper()
+	if actual != expected {
+		t.Errorf("%s: %v, expected %v", description, actual, expected)
+	}
+}
+
+// requestQueue is a cluster that serves a gateway's requests in arrival order, one millisecond at a time.
+type requestQueue struct {
+	limiter    Limiter
+	now        time.Duration
+	startTimes []time.Duration
+}
+
+// runMillisecond returns the number of refused requests.
+func (q *requestQueue) runMillisecond(offeredCount, capacity int, isSuccess bool) (refusedCount int) {
+	q.now += time.Millisecond
+	for range offeredCount {
+		if q.limiter.IsFull() {
+			refusedCount++
+			continue
+		}
+		q.limiter.StartRequest(q.now, 0)
+		q.startTimes = append(q.startTimes, q.now)
+	}
+	for range min(capacity, len(q.startTimes)) {
+		q.limiter.FinishRequest(q.startTimes[0], q.now, isSuccess)
+		q.startTimes = q.startTimes[1:]
+	}
+	return refusedCount
+}
+
+func TestLimitRefusesOnlyAGrowingBacklog(t *testing.T) {
+	var queue requestQueue
+	for _, phase := range []struct {
+		name                   string
+		duration               time.Duration
+		offeredCount, capacity int
+		isFailing, isRefusing  bool
+	}{
+		{name: "normal load", duration: 5 * time.Second, offeredCount: 2, capacity: 3},
+		{name: "a failover", duration: 1500 * time.Millisecond, offeredCount: 2},
+		{name: "its backlog", duration: time.Second, offeredCount: 2, capacity: 3},
+		{name: "a second failover", duration: 1500 * time.Millisecond, offeredCount: 2},
+		{name: "a slow closed loop", duration: 10 * time.Second, offeredCount: 2, capacity: 2},
+		{name: "an unavailable shard", duration: 5 * time.Second, offeredCount: 2, capacity: 1, isFailing: true},
+		{name: "its recovery", duration: 10 * time.Second, offeredCount: 2, capacity: 4},
+		{name: "the first second of an overload", duration: time.Second, offeredCount: 4, capacity: 2, isRefusing: true},
+		{name: "an overload", duration: 10 * time.Second, offeredCount: 4, capacity: 2, isRefusing: true},
+		{name: "its end", duration: 15 * time.Second, offeredCount: 1, capacity: 2},
+		{name: "an outage", duration: 5 * time.Second, offeredCount: 1, isRefusing: true},
+		{name: "the first second after it", duration: time.Second, offeredCount: 1, capacity: 2, isRefusing: true},
+		{name: "the time after that", duration: 15 * time.Second, offeredCount: 1, capacity: 2},
+	} {
+		refusedCount := 0
+		for range phase.duration / time.Millisecond {
+			refusedCount += queue.runMillisecond(phase.offeredCount, phase.capacity, !phase.isFailing)
+		}
+		checkCondition(t, "refusals in "+phase.name, refusedCount > 0, phase.isRefusing)
+		waitTime := time.Duration(len(queue.startTimes)/2) * time.Millisecond
+		if phase.isRefusing && phase.capacity > 0 && phase.duration > time.Second && (waitTime < targetTime/2 || waitTime > 2*targetTime) {
+			t.Errorf("after %s, a request waits for %v, expected about %v", phase.name, waitTime, targetTime)
+		}
+	}
+	checkCondition(t, "limit at the end", queue.limiter.HasLimit(), false)
+}
+
+func TestLimitEndsOnceTheGatewayIsIdle(t *testing.T) {
+	for _, idleTime := range []time.Duration{0, time.Minute} {
+		var queue requestQueue
+		for range 2000 {
+			queue.runMillisecond(4, 2, true)
+		}
+		for len(queue.startTimes) > 0 {
+			queue.runMillisecond(0, 2, true)
+		}
+		queue.now += idleTime
+		checkCondition(t, fmt.Sprint("refusals in a burst after ", idleTime), queue.runMillisecond(2000, 0, true) > 0, idleTime == 0)
+	}
+}
+
+func TestBurstIsLimitedOnlyAfterALongPauseOfTheGateway(t *testing.T) {
+	for _, pauseTime := range []time.Duration{0, 1500 * time.Millisecond, 5 * time.Second} {
+		var limiter Limiter
+		for range 1000 {
+			limiter.StartRequest(time.Minute, pauseTime)
+		}
+		checkCondition(t, fmt.Sprint("refusals after a pause of ", pauseTime), limiter.IsFull(), pauseTime > maxFailoverTime)
+	}
+}
