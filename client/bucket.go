@@ -26,12 +26,18 @@ type Bucket struct {
 	CreatedAt time.Time
 	Lifecycle []LifecycleRule
 	// CORS is the S3 CORSConfiguration document, or empty.
-	CORS string
+	CORS  string
+	Quota Quota
+	// IsQuotaReached means that puts get ErrQuotaExceeded.
+	IsQuotaReached bool
 }
 
 func newBucket(clusterMap *clustermap.Map, name string) Bucket {
 	bucket := clusterMap.Buckets[name]
-	return Bucket{Name: name, CreatedAt: bucket.CreatedAt, Lifecycle: slices.Clone(bucket.Lifecycle), CORS: bucket.CORS}
+	return Bucket{
+		Name: name, CreatedAt: bucket.CreatedAt, Lifecycle: slices.Clone(bucket.Lifecycle), CORS: bucket.CORS,
+		Quota: bucket.Quota, IsQuotaReached: bucket.IsQuotaReached,
+	}
 }
 
 // GetBucket returns the bucket's current state. While the control group is unavailable, it

@@ -136,6 +136,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Expiry is paused until the clocks are corrected or the time is confirmed.
+      - alert: StripesealQuotaNearlyReached
+        expr: max by (job, bucket) (stripeseal_cluster_bucket_quota_ratio) >= 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: "The bucket {{ $labels.bucket }} uses {{ $value | humanizePercentage }} of its quota."
       - alert: StripesealDriveWorn
         expr: max by (job, kind) (stripeseal_cluster_max_wear_ratio) > 0.8
         labels: {severity: warning}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -16,7 +17,7 @@ func TestImportRestoresUnreadableTiles(t *testing.T) {
 	backupCluster, backup := startImportCluster(t, t.TempDir())
 	cluster, restored := startImportCluster(t, directory)
 	fillImportSource(t, backup)
-	scoped := createCredential(t, cluster, "--verbs", "read,list,write,admin", "--bucket", "slides")
+	scoped := createCredential(t, cluster, "--verbs", "read,list,write,import", "--bucket", "slides")
 	t.Setenv(sourceAccessKeyVariable, backupCluster.AccessKey)
 	t.Setenv(sourceSecretKeyVariable, backupCluster.SecretKey)
 	t.Setenv(accessKeyVariable, scoped.AccessKey)
@@ -34,6 +35,20 @@ func TestImportRestoresUnreadableTiles(t *testing.T) {
 	}
 	hold := client.LegalHold{Prefix: "s2_files/", Name: "matter", Reason: "test"}
 	requireNoError(t, restored.SetLegalHolds(t.Context(), "slides", hold))
+	importer := dialCluster(t, scoped)
+	if holds, err := importer.ListLegalHolds(t.Context(), "slides", ""); err != nil || len(holds) != 1 || holds[0].Reason != "" {
+		t.Fatalf("the importer's listing returned %+v and %v, expected one hold without its reason", holds, err)
+	}
+	_, purgeErr := importer.Purge(t.Context(), "slides", "s1_files/")
+	for name, err := range map[string]error{
+		"release": importer.ReleaseLegalHolds(t.Context(), "slides", hold),
+		"rule":    importer.SetBucketLifecycle(t.Context(), "slides", []client.LifecycleRule{{IsEnabled: true, Age: 1}}),
+		"purge":   purgeErr,
+	} {
+		if !errors.Is(err, client.ErrDenied) {
+			t.Fatalf("the importer's %s returned %v, expected ErrDenied", name, err)
+		}
+	}
 
 	for index, member := range cluster.Nodes[:3] {
 		requireNoError(t, cluster.KillNode(index))
@@ -52,7 +67,7 @@ func TestImportRestoresUnreadableTiles(t *testing.T) {
 		return err == nil && strings.Contains(output, "other") && strings.Contains(output, hold.Prefix)
 	})
 	if output := requireSuccess(t, "unreadable", "--address", addresses); strings.Contains(output, "other") {
-		t.Fatalf("the administrator of one bucket sees another:\n%s", output)
+		t.Fatalf("the importer of one bucket sees another:\n%s", output)
 	}
 
 	requireSubstring(t, runDataCommand(t, 1, arguments...), "is unreadable, and has the legal hold")

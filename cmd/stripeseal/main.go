@@ -23,6 +23,7 @@ type commandLine struct {
 	Delete     deleteCommand     `cmd:"" help:"Delete a study, a directory or all tiles of a bucket."`
 	Purge      purgeCommand      `cmd:"" help:"Physically erase the deleted tiles with a key prefix."`
 	Audit      auditCommand      `cmd:"" help:"Show who has read, changed or administered what."`
+	Bucket     bucketCommand     `cmd:"" help:"Show or change the settings of a bucket."`
 	LegalHold  legalHoldCommand  `cmd:"" help:"Set, list and release legal holds, which forbid deletes and overwrites."`
 	Bench      benchCommand      `cmd:"" help:"Generate load, verify every answer, and report latency and amplification."`
 	Node       nodeCommand       `cmd:"" help:"Run or reload one node, or check, drain or remove nodes."`

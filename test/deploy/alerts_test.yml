@@ -92,3 +92,14 @@ tests:
         exp_alerts:
           - exp_labels: {job: cluster, id: "8", address: h, severity: warning}
             exp_annotations: {summary: "A capacity disk of node 8 (h) is slow. `stripeseal status` names it."}
+  - name: a bucket is named from 80% of its quota
+    interval: 1m
+    input_series:
+      - {series: 'stripeseal_cluster_bucket_quota_ratio{job="cluster", bucket="site-a"}', values: 0.79 0.8}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: StripesealQuotaNearlyReached}
+      - eval_time: 1m
+        alertname: StripesealQuotaNearlyReached
+        exp_alerts:
+          - exp_labels: {job: cluster, bucket: site-a, severity: warning}
+            exp_annotations: {summary: The bucket site-a uses 80% of its quota.}

@@ -16,6 +16,9 @@ type Bucket struct {
 	CORS string `json:"cors,omitempty"`
 	// ClosedVersion, unless 0, is the map version since which puts wait for the outcome of a deletion.
 	ClosedVersion uint64 `json:"closed_version,omitempty"`
+	Quota         Quota  `json:"quota,omitzero"`
+	// IsQuotaReached makes leaders refuse puts. The control leader sets it from the measured usage.
+	IsQuotaReached bool `json:"is_quota_reached,omitempty"`
 }
 
 // LifecycleRule expires the tiles under Prefix that are older than Age, or all of them from Date.
@@ -34,7 +37,7 @@ type Verb string
 
 // The verbs. VerbCreate is VerbWrite without overwrites.
 // VerbAdmin covers buckets, credentials, nodes, status and purge. VerbMonitor covers only
-// the metrics and the status page, and VerbAudit only queries of the audit log.
+// the metrics and the status page, and VerbAudit only queries of the audit log. VerbImport is described at MayImport.
 const (
 	VerbRead    Verb = "read"
 	VerbList    Verb = "list"
@@ -44,6 +47,7 @@ const (
 	VerbAdmin   Verb = "admin"
 	VerbMonitor Verb = "monitor"
 	VerbAudit   Verb = "audit"
+	VerbImport  Verb = "import"
 )
 
 // ReadClass is the priority of a credential's reads at the disks.
@@ -104,6 +108,12 @@ func (c *Credential) Allows(verb Verb, bucket, key string) bool {
 	return hasVerb && (c.Bucket == "" || c.Bucket == bucket) && tile.Scope(c.Prefix).Contains(key)
 }
 
+// MayImport reports whether the credential may give the modification time of key, and learn what decides its expiry:
+// the lifecycle rules, and the legal holds without their reasons.
+func (c *Credential) MayImport(bucket, key string) bool {
+	return c.Allows(VerbImport, bucket, key) || c.Allows(VerbAdmin, bucket, key)
+}
+
 // AllowsPrefix reports whether the scope includes verb on every key that starts with prefix.
 func (c *Credential) AllowsPrefix(verb Verb, bucket, prefix string) bool {
 	// An administrator lists the uploads of one key in order to purge it.
@@ -129,7 +139,7 @@ func (c *Credential) allowsInternal(verb Verb, bucket, internalKey string) bool 
 		return false
 	case verb == VerbWrite:
 		return isOfOneUpload && c.Allows(verb, owner, key)
-	case verb == VerbAdmin, verb == VerbRead && bucket == owner+tile.PiecesSuffix:
+	case verb == VerbAdmin, verb == VerbImport, verb == VerbRead && bucket == owner+tile.PiecesSuffix:
 		return c.Allows(verb, owner, key)
 	}
 	return c.Allows(verb, owner, key) || c.Allows(VerbAdmin, owner, key) || isOfOneUpload && c.Allows(VerbWrite, owner, key)

@@ -11,8 +11,8 @@ func (c *Credential) MaySeeBucket(bucket string) bool {
 	return (c.Bucket == "" || c.Bucket == bucket) && slices.ContainsFunc(c.Verbs, func(verb Verb) bool { return verb != VerbMonitor && verb != VerbAudit })
 }
 
-// RestrictBuckets replaces m.Buckets by what credential may see of them. Only an administrator sees rules,
-// and one of a prefix only the lifecycle rules that can expire its keys.
+// RestrictBuckets replaces m.Buckets by what credential may see of them. Only an administrator of a bucket sees all its rules.
+// One of a prefix, and an importer, see the lifecycle rules that can expire their keys.
 func (m *Map) RestrictBuckets(credential Credential) {
 	if !credential.MaySeeBucket("") {
 		m.OnlyBucket = new("")
@@ -29,7 +29,7 @@ func (m *Map) RestrictBuckets(credential Credential) {
 			bucket.CORS = ""
 			bucket.Lifecycle = slices.DeleteFunc(slices.Clone(bucket.Lifecycle), func(rule LifecycleRule) bool {
 				expired := LegalHold{Prefix: rule.Prefix, IsPartial: true}
-				return !slices.Contains(credential.Verbs, VerbAdmin) || !expired.Overlaps(tile.Scope(credential.Prefix).Expand())
+				return !credential.MayImport(name, credential.Prefix) || !expired.Overlaps(tile.Scope(credential.Prefix).Expand())
 			})
 		}
 		visible[name] = bucket

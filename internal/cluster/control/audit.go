@@ -17,7 +17,7 @@ import (
 
 var bucketActions = map[protocol.BucketAction]audit.Action{
 	protocol.BucketCreate: audit.ActionCreateBucket, protocol.BucketDelete: audit.ActionDeleteBucket,
-	protocol.BucketSetLifecycle: audit.ActionSetLifecycle, protocol.BucketSetCORS: audit.ActionSetCORS,
+	protocol.BucketSetLifecycle: audit.ActionSetLifecycle, protocol.BucketSetCORS: audit.ActionSetCORS, protocol.BucketSetSettings: audit.ActionSetBucket,
 	protocol.BucketClose: audit.ActionCloseBucket, protocol.BucketReopen: audit.ActionReopenBucket,
 	protocol.BucketSetLegalHolds: audit.ActionSetLegalHold, protocol.BucketReleaseLegalHolds: audit.ActionReleaseLegalHold,
 }
@@ -98,6 +98,8 @@ func (a *Agent) auditBucketRequest(sender rpc.Sender, request protocol.BucketReq
 		arguments = map[string]any{"lifecycle": request.Lifecycle}
 	case request.Action == protocol.BucketSetCORS:
 		arguments = map[string]any{"cors": request.CORS}
+	case request.Action == protocol.BucketSetSettings:
+		arguments = request.Settings
 	}
 	if event.Action == audit.ActionSetLegalHold || event.Action == audit.ActionReleaseLegalHold {
 		event = a.addLegalHoldEvents(event, request.LegalHolds)

@@ -58,6 +58,8 @@ func planBucketChange(current *state, request *protocol.BucketRequest, now time.
 		bucket.Lifecycle = request.Lifecycle
 	case protocol.BucketSetCORS:
 		bucket.CORS = request.CORS
+	case protocol.BucketSetSettings:
+		return planBucketSettings(current, request.Name, request.Settings)
 	case protocol.BucketClose:
 		bucket.ClosedVersion = cmp.Or(bucket.ClosedVersion, current.newDelta().Version)
 	case protocol.BucketDelete, protocol.BucketReopen:

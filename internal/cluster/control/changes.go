@@ -143,7 +143,7 @@ func planNodeChange(current *state, action AdminAction, id clustermap.NodeID) (*
 
 func validateCredential(accessKey string, credential clustermap.Credential) error {
 	const minSecretLength = 16
-	knownVerbs := append(slices.Clone(allVerbs), clustermap.VerbCreate, clustermap.VerbAudit)
+	knownVerbs := append(slices.Clone(allVerbs), clustermap.VerbCreate, clustermap.VerbAudit, clustermap.VerbImport)
 	switch {
 	case !accessKeyPattern.MatchString(accessKey):
 		return newInvalidError("access key does not match %v", accessKeyPattern)
@@ -178,6 +178,9 @@ func planCredentialCreation(current *state, accessKey string, credential cluster
 	}
 	if err := validateValidity(credential); err != nil {
 		return nil, err
+	}
+	if err := current.RequireLevel(clustermap.Level3, "the verb import"); err != nil && slices.Contains(credential.Verbs, clustermap.VerbImport) {
+		return nil, newInvalidError("%v", err)
 	}
 	if _, exists := current.Credentials[accessKey]; exists {
 		return nil, newInvalidError("access key %s already exists", accessKey)

@@ -145,7 +145,9 @@ func (a *Agent) handleLegalHoldListing(accessKey string, request protocol.ListLe
 	prefix := string(request.Prefix)
 	credential := current.Credentials[accessKey]
 	mayDelete := request.IsForDelete && credential.Allows(clustermap.VerbDelete, request.Bucket, prefix)
-	if accessKey != "" && !mayDelete && !credential.Allows(clustermap.VerbAdmin, request.Bucket, prefix) {
+	mayImport := !request.IsForDelete && !request.IsForPurge && credential.MayImport(request.Bucket, prefix)
+	isAdmin := accessKey == "" || credential.Allows(clustermap.VerbAdmin, request.Bucket, prefix)
+	if !isAdmin && !mayDelete && !mayImport {
 		response = protocol.MapResponse{Status: protocol.StatusDenied, Message: ErrNotAdmin.Error()}
 		if request.IsForDelete {
 			response.Message = "the credential may not delete this prefix"
@@ -155,7 +157,7 @@ func (a *Agent) handleLegalHoldListing(accessKey string, request protocol.ListLe
 	for _, hold := range current.LegalHolds.List() {
 		// A credential for "study-1" must not see the holds on "study-10".
 		if (request.Bucket == "" || hold.Bucket == request.Bucket) && hold.Overlaps(nil, []string{prefix}) && hold.Overlaps(tile.Scope(credential.Prefix).Expand()) {
-			if request.IsForDelete {
+			if request.IsForDelete || !isAdmin {
 				hold = clustermap.LegalHold{Bucket: hold.Bucket, Prefix: hold.Prefix, IsPartial: hold.IsPartial, Name: hold.Name}
 			}
 			response.LegalHolds = append(response.LegalHolds, hold)

@@ -79,7 +79,7 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 	switch credential := s.Agent.GetMap().Credentials[accessKey]; {
 	case s.Agent.AuthorizeAdmin(accessKey, "") == nil:
 		listed, err = shard.ListUnreadable(s.router, s.Agent.GetMap(), start, pageTimeout)
-	case slices.Contains(credential.Verbs, clustermap.VerbAdmin):
+	case credential.MayImport(credential.Bucket, credential.Prefix):
 		listed, err = s.listInScope(&credential, start)
 	default:
 		err = control.ErrNotAdmin
@@ -99,12 +99,12 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 	return page{Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next, OpenUploads: s.selectUploads(listed.Tiles, s.Objects.IsOpenUpload)}, err
 }
 
-// listInScope is shard.ListUnreadable for the administrator of a bucket or a prefix. Its Next reveals no
+// listInScope is shard.ListUnreadable for an importer, or the administrator of a bucket or a prefix. Its Next reveals no
 // other key either: it follows a key in the scope, or starts a shard.
 func (s *Service) listInScope(credential *clustermap.Credential, start tile.RoutingKey) (jobs.UnreadablePage, error) {
 	isOutside := func(key tile.RoutingKey) bool {
 		bucket, name := key.Split()
-		return !credential.Allows(clustermap.VerbAdmin, bucket, name)
+		return !credential.MayImport(bucket, name)
 	}
 	for {
 		current := s.Agent.GetMap()

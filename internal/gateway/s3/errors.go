@@ -65,6 +65,7 @@ var errorMappings = []struct {
 	{client.ErrConditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{client.ErrTooLarge, http.StatusBadRequest, "EntityTooLarge"},
 	{client.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
+	{client.ErrQuotaExceeded, http.StatusForbidden, "QuotaExceeded"},
 	{client.ErrDenied, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrUnsigned, http.StatusForbidden, "AccessDenied"},
 	{sigv4.ErrUnsignedHeader, http.StatusForbidden, "AccessDenied"},

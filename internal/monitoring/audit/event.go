@@ -32,6 +32,7 @@ const (
 	ActionDeleteBucket     Action = "delete_bucket"
 	ActionSetLifecycle     Action = "set_lifecycle"
 	ActionSetCORS          Action = "set_cors"
+	ActionSetBucket        Action = "set_bucket"
 	ActionCloseBucket      Action = "close_bucket"
 	ActionReopenBucket     Action = "reopen_bucket"
 	ActionSetLegalHold     Action = "set_legal_hold"
@@ -53,7 +54,7 @@ const (
 // Actions lists the constants above, and the names of the requests of package control.
 var Actions = []Action{
 	ActionRead, ActionList, ActionWrite, ActionDelete, ActionUpload, ActionExpire, ActionConnect,
-	ActionPurge, ActionPurgeReceipt, ActionCreateBucket, ActionDeleteBucket, ActionCloseBucket, ActionReopenBucket, ActionSetLegalHold, ActionReleaseLegalHold, ActionSetLifecycle, ActionSetCORS,
+	ActionPurge, ActionPurgeReceipt, ActionCreateBucket, ActionDeleteBucket, ActionCloseBucket, ActionReopenBucket, ActionSetLegalHold, ActionReleaseLegalHold, ActionSetLifecycle, ActionSetCORS, ActionSetBucket,
 	ActionJoinNode, ActionReloadNode, ActionRenewCertificate, ActionRecover, ActionDiscardRecords, ActionListLegalHolds, ActionReadStatus, ActionGap, ActionUnknown,
 	"create_credential", "revoke_credential", "list_credentials", "change_settings", "finalize_upgrade", "confirm_time",
 	"drain_node", "undrain_node", "remove_node", "hold_nodes", "start_rebalance", "cancel_rebalance",

@@ -27,6 +27,7 @@ const (
 	usageTimeout = 1500 * time.Millisecond
 	// maxListedBucketCount limits the text and the page. The JSON and the metrics have all buckets.
 	maxListedBucketCount = 20
+	quotaWarningRatio    = 0.8
 )
 
 var errUsageUnknown = errors.New("the node does not lead the shard's range, or has not counted it yet")
@@ -35,6 +36,7 @@ var errUsageUnknown = errors.New("the node does not lead the shard's range, or h
 type Bucket struct {
 	Name string `json:"name"`
 	shard.BucketUsage
+	Quota clustermap.Quota `json:"quota,omitzero"`
 }
 
 // usageTarget is a node, and the ranges of the shards that it has reported to lead.
@@ -125,9 +127,16 @@ func (c *collector) addUsage(ctx context.Context, summary *Status, observed *vie
 	}
 	summary.Buckets = make([]Bucket, 0, len(observed.clusterMap.Buckets))
 	for _, name := range slices.Sorted(maps.Keys(observed.clusterMap.Buckets)) {
-		summary.Buckets = append(summary.Buckets, Bucket{Name: name, BucketUsage: sum[name]})
+		bucket := Bucket{Name: name, BucketUsage: sum[name], Quota: observed.clusterMap.Buckets[name].Quota}
+		summary.Buckets = append(summary.Buckets, bucket)
+		if ratio := bucket.GetQuotaRatio(); ratio >= quotaWarningRatio {
+			summary.addWarning("bucket %q uses %d%% of its quota of %v; puts are refused from 100%%", name, int(100*ratio), bucket.Quota)
+		}
 	}
 }
+
+// GetQuotaRatio returns the used share of the quota, or 0 without one.
+func (b Bucket) GetQuotaRatio() float64 { return b.Quota.GetUsedRatio(b.Bytes, b.TileCount) }
 
 // ListLargestBuckets returns the first of Buckets by size.
 func (s *Status) ListLargestBuckets() []Bucket {

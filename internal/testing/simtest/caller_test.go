@@ -40,7 +40,7 @@ func classifyError(err error) history.Outcome {
 		return history.NotFound
 	case errors.Is(err, client.ErrConditionFailed):
 		return history.ConditionFailed
-	case errors.Is(err, client.ErrRefused), errors.Is(err, context.Canceled):
+	case errors.Is(err, client.ErrRefused), errors.Is(err, client.ErrQuotaExceeded), errors.Is(err, context.Canceled):
 		return history.Refused
 	}
 	return history.Unexpected

@@ -34,7 +34,15 @@ const (
 	BucketDelete       BucketAction = "delete"
 	BucketSetLifecycle BucketAction = "set_lifecycle"
 	BucketSetCORS      BucketAction = "set_cors"
+	BucketSetSettings  BucketAction = "set_settings"
 )
+
+// BucketSettings is a change of a bucket's settings. A nil field keeps its setting.
+type BucketSettings struct {
+	// QuotaBytes and QuotaTileCount are the fields of clustermap.Quota.
+	QuotaBytes     *int64 `json:"quota_bytes,omitempty"`
+	QuotaTileCount *int64 `json:"quota_tile_count,omitempty"`
+}
 
 // BucketRequest changes one bucket. It is deduplicated by ID.
 type BucketRequest struct {
@@ -43,6 +51,7 @@ type BucketRequest struct {
 	Name      string                     `json:"name"`
 	Lifecycle []clustermap.LifecycleRule `json:"lifecycle,omitempty"`
 	CORS      string                     `json:"cors,omitempty"`
+	Settings  BucketSettings             `json:"settings,omitzero"`
 	// ClosedVersion is the clustermap.Bucket.ClosedVersion that BucketDelete and BucketReopen expect.
 	ClosedVersion uint64 `json:"closed_version,omitempty"`
 	// SendsRenewals means that the sender of BucketClose repeats GetMapRequest.RenewedBucket until its deletion ends.

@@ -99,6 +99,7 @@ const (
 	MethodEstimateRebalance  = 124 | Public // clustermap.RebalanceGoal -> NodeEstimate
 	MethodOfferKey           = 125 | Public // nothing -> keyOffer
 	MethodInstallCertificate = 126 | Public // the certificate in PEM -> nothing
+	MethodGetQuotaUsage      = Method(240)  // the names of buckets -> quotaUsage
 )
 
 // Calls of nodes to a shard: 128 to 169 except 141, and 260 to 299. Its leader serves them, unless noted.

@@ -1,0 +1,115 @@
+package simtest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/testing/simcluster"
+)
+
+// maxQuotaDelay is the time in which the manual says that a quota takes effect.
+const maxQuotaDelay = 5 * time.Second
+
+func (r *trial) setTileQuota(ctx context.Context, tileCount int64) error {
+	return r.observer.client.SetBucketSettings(ctx, simcluster.Bucket, client.BucketSettings{QuotaTileCount: &tileCount})
+}
+
+// TestRandomQuotas checks the history of a workload whose bucket keeps reaching its quota, under random faults.
+func TestRandomQuotas(t *testing.T) {
+	t.Parallel()
+	first, last := getSeedRange(t)
+	refusalCount := 0
+	for seed := first; seed <= first+(last-first)/8; seed++ {
+		runSeedSubtest(t, seed, func(t *testing.T) {
+			options, description := drawOptions(seed, allFaults, rand.New(rand.NewPCG(seed, 0)))
+			options.Settings.Level = clustermap.LatestLevel
+			result := runTrial(t, options, func(r *trial) {
+				r.logEvent("%s", description)
+				r.idleReader = &caller{trial: r, process: r.Main, client: r.Dial(r.Main, "reader:1")}
+				load := r.startWorkload()
+				load.startS3Callers()
+				load.startLoop(r.observer, 8*time.Second, func(ctx context.Context, _ *caller) {
+					_ = r.setTileQuota(ctx, choose[int64](r.random, 0, 1, 50, 150)) // Faults may refuse it.
+					r.Sleep(2 * time.Second)
+				})
+				r.Sleep(2 * maxQuotaDelay)
+				r.runRound(allFaults, load.callers)
+				load.stop()
+				r.Sleep(max(maxMessageDelay, r.lastDeliveryAt-r.World.Now()))
+				r.waitUntil(func() error { return r.setTileQuota(background, 0) })
+				r.verifyCluster()
+			})
+			for _, operation := range result.operations {
+				if strings.Contains(operation.Error, "quota exceeded") {
+					refusalCount++
+				}
+			}
+		})
+	}
+	if refusalCount == 0 && last-first+1 >= defaultSeedCount {
+		t.Error("no quota has refused a put")
+	}
+}
+
+func TestQuotaStopsAndResumesPuts(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 7, ShardCount: 5}, func(r *trial) {
+		const quota = 40
+		putTile := func(index int) error {
+			return r.observer.putTiles(background, r.newTile(fmt.Sprintf("slide-%d/0", index), 100))
+		}
+		requireRefusal := func() {
+			if err := putTile(1000); !errors.Is(err, client.ErrQuotaExceeded) {
+				r.Fatalf("the put returned %v, expected ErrQuotaExceeded", err)
+			}
+		}
+		r.Require(errors.Join(r.setTileQuota(background, quota), r.observer.client.CreateBucket(background, "other")))
+		for index := range quota - 1 {
+			r.Require(putTile(index))
+		}
+		r.Sleep(maxQuotaDelay)
+		r.Require(putTile(quota - 1))
+		r.Sleep(maxQuotaDelay)
+		requireRefusal()
+		r.Require(getError(r.observer.client.Put(background, "other", r.newTile("slide/0", 100))))
+		r.Require(getError(r.observer.client.DeletePrefix(background, "other", "slide/", time.Time{})))
+
+		// While a shard has no leader that answers, its tiles are missing from the sum.
+		for _, machine := range slices.Repeat(r.Machines, 5) {
+			machine.Kill()
+			for range 15 {
+				r.Sleep(200 * time.Millisecond)
+				requireRefusal()
+			}
+			startIfStopped(machine)
+			r.WaitUntilHealthy()
+			r.Sleep(r.drawDuration(2 * maxQuotaDelay))
+		}
+
+		r.Require(r.observer.deleteTiles(background, "slide-0/0"))
+		r.Sleep(maxQuotaDelay)
+		r.Require(putTile(quota))
+		r.Sleep(maxQuotaDelay)
+		r.Require(r.setTileQuota(background, quota-1))
+		requireRefusal()
+		r.Require(errors.Join(r.setTileQuota(background, 2*quota), putTile(quota+1)))
+		r.verifyCluster()
+	})
+}
+
+func TestQuotaNeedsLevel3(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{Settings: clustermap.Settings{Level: clustermap.Level2}}, func(r *trial) {
+		if err := r.setTileQuota(background, 1); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "upgrade finalize") {
+			r.Fatalf("setting a quota returned %v, expected ErrInvalid with the remedy", err)
+		}
+	})
+}
