@@ -8,7 +8,7 @@ linters:
   settings:
     forbidigo:
       forbid:
-        - pattern: ^codec\.(Index|Slide\w*)Record(Kind)?\b
+        - pattern: ^codec\.(Index|Block\w*|Slide\w*)Record(Kind)?\b
           msg: Only package tileindex keys and encodes the records of the index.
   exclusions:
     presets: [std-error-handling]

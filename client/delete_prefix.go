@@ -212,7 +212,9 @@ func (d *prefixDelete) deleteBatched(ctx context.Context, group *localityGroup) 
 // deleteSingle deletes one slice of locality after another.
 func (d *prefixDelete) deleteSingle(ctx context.Context, locality *singleLocality) error {
 	selection := protocol.Selection{LocalityPrefix: locality.prefix, Prefix: d.prefix}
-	request := protocol.DeletePrefixRequest{Bucket: d.bucket, Selection: selection, ModifiedBefore: d.modifiedBefore}
+	request := protocol.DeletePrefixRequest{
+		Bucket: d.bucket, Selection: selection, ModifiedBefore: d.modifiedBefore, AcceptsAnyCount: true,
+	}
 	encode := func(id protocol.RequestID, fence protocol.Fence) [][]byte {
 		request.ID, request.Fence = id, fence
 		return request.Encode()

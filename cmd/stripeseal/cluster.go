@@ -28,23 +28,24 @@ type directoryFlag struct {
 
 type clusterUpCommand struct {
 	directoryFlag
-	Detach         bool                    `help:"Exit once the cluster serves, and leave the nodes running."`
-	Nodes          int                     `placeholder:"12" help:"Number of nodes, at least 5."`
-	BasePort       int                     `placeholder:"PORT" help:"Node INDEX uses PORT+2*INDEX for the Go client and the next port for S3. The default is a free range."`
-	Shards         int                     `placeholder:"N" help:"Number of shards. The default is 8 for each node."`
-	ChunkSize      bytesize.Size           `placeholder:"2MiB" help:"Largest chunk on a capacity disk, at least 64KiB. A tile holds at most twice this, and at most 4 MiB."`
-	CapacityDir    string                  `type:"path" placeholder:"DIR2" help:"Directory for all capacity-disk files. The default is each node's directory."`
-	CapacitySize   bytesize.Size           `placeholder:"16GiB" help:"Total size of a node's 4 capacity disks, which are sparse files."`
-	CacheSize      bytesize.Size           `placeholder:"256MiB" help:"Size of a node's caches."`
-	JournalSize    bytesize.Size           `placeholder:"SIZE" help:"Limit of a node's journal. The default is 24 GiB divided among the nodes, from 128 MiB to 2 GiB each."`
-	Throttle       bool                    `help:"Limit the disks to those of the reference node: 4 HDDs and one SSD."`
-	VolatileWrites bool                    `help:"Keep unsynced writes in memory, so that SIGKILL acts as a power failure."`
-	RepairDelay    time.Duration           `placeholder:"20s" help:"Time for which a node is down before its data is rebuilt."`
-	ReclaimTime    time.Duration           `placeholder:"10m" help:"Time within which segments that are at least one third dead are reclaimed, as far as the write budget allows."`
-	DisablePacing  bool                    `help:"Run compaction and repair at full speed, whatever the foreground load."`
-	StagingCode    replication.StagingCode `placeholder:"3+2" help:"Widest code of staged tiles: 3+2, 2+2 or copies."`
-	Pprof          bool                    `help:"Serve pprof on a third port of each node."`
-	TLS            bool                    `name:"tls" help:"Use TLS, with the CA certificate DIR/tls/ca.crt."`
+	Detach          bool                    `help:"Exit once the cluster serves, and leave the nodes running."`
+	Nodes           int                     `placeholder:"12" help:"Number of nodes, at least 5."`
+	BasePort        int                     `placeholder:"PORT" help:"Node INDEX uses PORT+2*INDEX for the Go client and the next port for S3. The default is a free range."`
+	Shards          int                     `placeholder:"N" help:"Number of shards. The default is 8 for each node."`
+	ChunkSize       bytesize.Size           `placeholder:"2MiB" help:"Largest chunk on a capacity disk, at least 64KiB. A tile holds at most twice this, and at most 4 MiB."`
+	CapacityDir     string                  `type:"path" placeholder:"DIR2" help:"Directory for all capacity-disk files. The default is each node's directory."`
+	CapacitySize    bytesize.Size           `placeholder:"16GiB" help:"Total size of a node's 4 capacity disks, which are sparse files."`
+	CacheSize       bytesize.Size           `placeholder:"256MiB" help:"Size of a node's caches."`
+	JournalSize     bytesize.Size           `placeholder:"SIZE" help:"Limit of a node's journal. The default is 24 GiB divided among the nodes, from 128 MiB to 2 GiB each."`
+	Throttle        bool                    `help:"Limit the disks to those of the reference node: 4 HDDs and one SSD."`
+	VolatileWrites  bool                    `help:"Keep unsynced writes in memory, so that SIGKILL acts as a power failure."`
+	RepairDelay     time.Duration           `placeholder:"20s" help:"Time for which a node is down before its data is rebuilt."`
+	SlideIndexDelay time.Duration           `placeholder:"6h" help:"Time without a change after which a slide gets its compact slide index."`
+	ReclaimTime     time.Duration           `placeholder:"10m" help:"Time within which segments that are at least one third dead are reclaimed, as far as the write budget allows."`
+	DisablePacing   bool                    `help:"Run compaction and repair at full speed, whatever the foreground load."`
+	StagingCode     replication.StagingCode `placeholder:"3+2" help:"Widest code of staged tiles: 3+2, 2+2 or copies."`
+	Pprof           bool                    `help:"Serve pprof on a third port of each node."`
+	TLS             bool                    `name:"tls" help:"Use TLS, with the CA certificate DIR/tls/ca.crt."`
 }
 
 // Validate rejects an explicit zero, which localcluster.Options would read as the default.
@@ -61,7 +62,8 @@ func (c *clusterUpCommand) Run(ctx context.Context) error {
 	cluster, err := localcluster.Up(ctx, localcluster.Options{
 		Directory: c.Directory, NodeCount: c.Nodes, BasePort: c.BasePort, ShardCount: c.Shards, ChunkSize: int(c.ChunkSize),
 		CapacityDirectory: c.CapacityDir, CapacitySize: int64(c.CapacitySize), CacheSize: int64(c.CacheSize), JournalSize: int64(c.JournalSize),
-		IsThrottled: c.Throttle, IsVolatile: c.VolatileWrites, RepairDelay: c.RepairDelay, ReclaimTime: c.ReclaimTime, IsProfiled: c.Pprof, UsesTLS: c.TLS,
+		SlideIndexDelay: c.SlideIndexDelay,
+		IsThrottled:     c.Throttle, IsVolatile: c.VolatileWrites, RepairDelay: c.RepairDelay, ReclaimTime: c.ReclaimTime, IsProfiled: c.Pprof, UsesTLS: c.TLS,
 		IsPacingDisabled: c.DisablePacing, StagingCode: c.StagingCode,
 	})
 	if err != nil {

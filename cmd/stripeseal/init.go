@@ -59,7 +59,10 @@ func (c *initCommand) Run(ctx context.Context) error {
 func (c *initCommand) bootstrapCluster(ctx context.Context, endpoint *rpc.Endpoint, clusterID string, seeds []string) (accessKey, secretKey string, err error) {
 	options := control.BootstrapOptions{
 		Addresses: c.Nodes, ClusterID: clusterID, ShardCount: c.Shards,
-		Settings:  clustermap.Settings{ChunkSize: control.RaiseChunkSize(int(c.ChunkSize)), RepairDelay: c.RepairDelay, ReclaimTime: c.ReclaimTime},
+		Settings: clustermap.Settings{
+			ChunkSize: control.RaiseChunkSize(int(c.ChunkSize)), RepairDelay: c.RepairDelay, ReclaimTime: c.ReclaimTime,
+			SlideIndexDelay: c.SlideIndexDelay,
+		},
 		AccessKey: os.Getenv(accessKeyVariable), SecretKey: os.Getenv(secretKeyVariable),
 	}
 	if len(options.Addresses) == 0 {

@@ -20,6 +20,8 @@ type initSettings struct {
 	ChunkSize   bytesize.Size `json:"chunk_size,omitempty" placeholder:"2MiB" help:"Largest chunk on a capacity disk, at least 64KiB."`
 	RepairDelay time.Duration `json:"repair_delay,omitempty" placeholder:"10m" help:"Time for which a node is down before its data is rebuilt."`
 	ReclaimTime time.Duration `json:"reclaim_time,omitempty" placeholder:"24h" help:"Time within which segments that are at least one third dead are reclaimed, as far as the write budget allows."`
+
+	SlideIndexDelay time.Duration `json:"slide_index_delay,omitempty" placeholder:"6h" help:"Time without a change after which a slide gets its compact slide index."`
 }
 
 // mergeWithFile takes the flags that are not set from the file of an earlier init, and saves the result for the next.
@@ -34,6 +36,7 @@ func (s *initSettings) mergeWithFile(path string) error {
 	}
 	s.Shards, s.ChunkSize = cmp.Or(s.Shards, earlier.Shards), cmp.Or(s.ChunkSize, earlier.ChunkSize)
 	s.RepairDelay, s.ReclaimTime = cmp.Or(s.RepairDelay, earlier.RepairDelay), cmp.Or(s.ReclaimTime, earlier.ReclaimTime)
+	s.SlideIndexDelay = cmp.Or(s.SlideIndexDelay, earlier.SlideIndexDelay)
 	if content, err = json.Marshal(s); err != nil || *s == earlier {
 		return err
 	}

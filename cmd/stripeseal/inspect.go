@@ -197,7 +197,7 @@ func (c *inspectSegmentCommand) Run(ctx context.Context) error {
 func printChunks(layout *segment.Layout, clusterMap *clustermap.Map, chunks chunkstore.Client) error {
 	table := newTable()
 	fmt.Fprintf(table, "%d data and %d parity chunks of %d bytes: %d bytes of tiles, %d of directory, %d of padding\n\n", layout.DataCount, layout.ParityCount,
-		layout.ChunkDataSize, layout.TileBytes, layout.DirectorySize, layout.DataCount*layout.ChunkDataSize-layout.TileBytes-layout.DirectorySize)
+		layout.ChunkDataSize, layout.TileBytes, layout.DirectorySize, layout.DataCount*layout.ChunkDataSize-layout.GetDirectoryOffset()-layout.DirectorySize)
 	fmt.Fprintln(table, "POSITION\tNODE\tADDRESS\tCHECKSUM")
 	for position, chunk := range layout.Chunks {
 		holder := clusterMap.GetNode(chunk.Node)

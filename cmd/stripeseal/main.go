@@ -27,7 +27,7 @@ type commandLine struct {
 	LegalHold  legalHoldCommand  `cmd:"" help:"Set, list and release legal holds, which forbid deletes and overwrites."`
 	Bench      benchCommand      `cmd:"" help:"Generate load, verify every answer, and report latency and amplification."`
 	Node       nodeCommand       `cmd:"" help:"Run or reload one node, or check, drain or remove nodes."`
-	Settings   settingsCommand   `cmd:"" help:"Show or change the repair delay, the reclaim time, the scrub period and the audit log's settings."`
+	Settings   settingsCommand   `cmd:"" help:"Show or change the repair delay, the reclaim time, the scrub period, the slide index delay and the audit log's settings."`
 	Time       timeCommand       `cmd:"" help:"Confirm the time after a long shutdown or a step of the clocks."`
 	Rebalance  rebalanceCommand  `cmd:"" help:"Spread old stripes over added nodes, and widen them."`
 	Upgrade    upgradeCommand    `cmd:"" help:"Complete a rolling upgrade."`

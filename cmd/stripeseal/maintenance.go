@@ -68,6 +68,8 @@ type settingsCommand struct {
 	AutomaticScrub bool                 `xor:"scrub" help:"Restore the default scrub period: two weeks, or what keeps a disk's scrub within 55 TB a year."`
 	Audit          clustermap.AuditMode `placeholder:"MODE" help:"What the audit log records: all, or admin for only the administrative acts."`
 	AuditRetention *time.Duration       `placeholder:"DURATION" help:"Time for which the audit log keeps a record, at least 24h. Lowering it deletes the older records."`
+
+	SlideIndexDelay *time.Duration `placeholder:"DURATION" help:"Time without a change after which a slide gets its compact slide index."`
 }
 
 func (c *settingsCommand) Run(ctx context.Context) error {
@@ -78,6 +80,7 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 	}{
 		{"--repair-delay", c.RepairDelay, &changed.RepairDelay},
 		{"--reclaim-time", c.ReclaimTime, &changed.ReclaimTime},
+		{"--slide-index-delay", c.SlideIndexDelay, &changed.SlideIndexDelay},
 		{"--scrub-period", c.ScrubPeriod, &changed.ScrubPeriod},
 		{"--audit-retention", c.AuditRetention, &changed.AuditRetention},
 	} {
@@ -109,6 +112,7 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 		scrubPeriod = current.Settings.ScrubPeriod.String()
 	}
 	fmt.Printf("Repair delay:  %v\nReclaim time:  %v\nScrub period:  %s\n", current.Settings.RepairDelay, current.Settings.ReclaimTime, scrubPeriod)
+	fmt.Printf("Slide index:   after %v without a change\n", current.Settings.GetSlideIndexDelay())
 	fmt.Printf("Audit log:     %s, kept for %v\n", cmp.Or(current.Settings.Audit, clustermap.AuditAll), current.Settings.GetAuditRetention())
 	return nil
 }

@@ -22,6 +22,7 @@ import (
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/object"
 	"stripeseal/internal/shard"
+	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/writehistory"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
@@ -58,6 +59,7 @@ type Config struct {
 	PayloadCacheSize, EntryCacheSize, SplitTileCount, SplitLoad int64
 	HistoryLimits                                               writehistory.Limits
 	SegmentCacheCount                                           int
+	SlideIndex                                                  jobs.SlideIndexOptions
 	// These are described at replication.Config.
 	TruncationLogSize int64
 	SnapshotChunkSize int

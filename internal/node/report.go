@@ -44,6 +44,7 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 		IsStopping:       n.Host.IsStopping(),
 		Observations:     n.Prober.ListObservations(),
 		SetAside:         n.setAside.getNames(),
+		IndexBytes:       n.config.Store.GetTableSize(),
 		JournalUsedBytes: usage.Used, JournalCapacityBytes: usage.Capacity,
 	}
 	if failure := n.getSSDFailure(); failure != nil {

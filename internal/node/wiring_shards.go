@@ -48,6 +48,7 @@ func (n *Node) createShardService(sources *chunkSources) {
 		EntryCacheSize:        config.EntryCacheSize,
 		SegmentCacheCount:     config.SegmentCacheCount,
 		HistoryLimits:         config.HistoryLimits,
+		SlideIndex:            config.SlideIndex,
 		SplitTileCount:        config.SplitTileCount,
 		SplitLoad:             config.SplitLoad,
 		Objects:               n.collector,
@@ -63,7 +64,8 @@ func (n *Node) getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskT
 	for _, counters := range n.GetDeviceCounters()[1:] {
 		traffic.ClientReadBytes += counters.Read[device.CauseRead]
 		traffic.SealBytes += counters.Written[device.CauseSeal]
-		traffic.CompactionBytes += counters.Written[device.CauseCompaction] + counters.Written[device.CauseCheckpoint]
+		traffic.CompactionBytes += counters.Written[device.CauseCompaction] + counters.Written[device.CauseCheckpoint] +
+			counters.Written[device.CauseIndex]
 		traffic.ForcedBytes += counters.Written[device.CausePressure] + counters.Written[device.CausePurge] + counters.Written[device.CauseRebalance]
 	}
 	traffic.AbandonedBytes = store.GetAbandonedBytes()

@@ -177,6 +177,12 @@ func (s *Service) recordDeletes(sender caller, bucket string, slice *deleteSlice
 	}
 	run := s.Audit.StartRun(sender.getAuditCaller(), bucket)
 	defer run.Finish()
+	for _, block := range slice.blocks {
+		for routingKey := range block.VisitEntries {
+			_, key := routingKey.Split()
+			run.Add(action, outcome, audit.GetSlide(key))
+		}
+	}
 	for _, routingKey := range slice.keys {
 		_, key := routingKey.Split()
 		run.Add(action, outcome, audit.GetSlide(key))

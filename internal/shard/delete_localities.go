@@ -87,6 +87,11 @@ func (w *tileWriter) deleteBatch(sender caller, request *protocol.DeleteLocaliti
 		}
 		return nil
 	})
+	var pins writePins
+	defer pins.releaseKeys()
+	if err == nil {
+		err = w.dateIndexedTiles(sender, &slice, &pins)
+	}
 	if err != nil {
 		return nil, err
 	}

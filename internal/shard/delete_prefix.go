@@ -17,7 +17,7 @@ func (w *tileWriter) deletePrefix(sender caller, request *protocol.DeletePrefixR
 	response, err := w.deleteNextSlice(sender, request, precondition)
 	if err == nil {
 		w.term.Sequencer.Reservations.Release(precondition)
-		w.paceDeletes(response.DeletedCount)
+		w.paceDeletes(min(response.DeletedCount, len(precondition.Keys)+blockDeleteCost*len(precondition.DeletedBlocks)))
 		return response, nil
 	}
 	result, err := w.term.Sequencer.Refuse(precondition, err)
@@ -61,10 +61,19 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	}
 	slice := newDeleteSlice(request.Bucket, request.ModifiedBefore, holds)
 	var cursor protocol.Cursor
+	var pins writePins
+	defer pins.releaseKeys()
 	err = w.term.ReadInRange(sender.keys, func() (err error) {
-		cursor, err = w.collectDeletes(sender, scan, &slice, slice.isFull)
+		if cursor, err = w.collectSlide(sender, request, &slice, &pins); err == nil && len(slice.blocks) == 0 {
+			cursor, err = w.collectDeletes(sender, scan, &slice, slice.isFull)
+		}
 		return err
 	})
+	if len(slice.blocks) > 0 {
+		w.term.Logger.Debug("deleting blocks of a slide index", "shard", w.term.ID, "count", len(slice.blocks))
+	} else if err == nil {
+		err = w.dateIndexedTiles(sender, &slice, &pins)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,8 @@ type deleteSlice struct {
 	holds                *clustermap.LegalHolds
 	keys                 []tile.RoutingKey
 	keyBytes, visitCount int
+	// blocks is empty unless a whole slide is deleted.
+	blocks []*tileindex.LoadedBlock
 	// oldestKeptAt is the least ModifiedAt of the examined tiles that stay.
 	oldestKeptAt int64
 }
@@ -54,7 +56,7 @@ func (w *tileWriter) collectDeletes(sender caller, scan keyScan, slice *deleteSl
 			return end, false
 		}
 		if slice.modifiedBefore != 0 {
-			if modifiedAt := index.GetEntry().Info.ModifiedAt; modifiedAt >= slice.modifiedBefore {
+			if modifiedAt := new(index.GetEntry()).GetOldestAt(); modifiedAt >= slice.modifiedBefore {
 				slice.oldestKeptAt = min(slice.oldestKeptAt, modifiedAt)
 				return skipper.skipYoungTiles(key, slice), false
 			}
@@ -68,7 +70,10 @@ func (w *tileWriter) collectDeletes(sender caller, scan keyScan, slice *deleteSl
 // commitDeletes is submitWrite for slice. An empty slice needs no log entry. response lacks only its count.
 func (w *tileWriter) commitDeletes(slice *deleteSlice, response codec.Encodable, precondition *sequencer.WritePrecondition) (result state.WriteResult, isDuplicate bool, err error) {
 	precondition.Keys = slice.keys
-	if isKnown, err := w.term.Sequencer.FindAttemptOrRejection(precondition); len(slice.keys) == 0 && !isKnown {
+	for _, block := range slice.blocks {
+		precondition.DeletedBlocks = append(precondition.DeletedBlocks, block.LastKey)
+	}
+	if isKnown, err := w.term.Sequencer.FindAttemptOrRejection(precondition); len(slice.keys)+len(slice.blocks) == 0 && !isKnown {
 		// After any other error, an earlier attempt may have deleted the tiles.
 		if errors.Is(err, sequencer.ErrStaleFence) {
 			err = nil
@@ -80,6 +85,6 @@ func (w *tileWriter) commitDeletes(slice *deleteSlice, response codec.Encodable,
 		_, key := routingKey.Split()
 		write.Mutations[index] = protocol.Mutation{Kind: protocol.MutationDelete, Key: key}
 	}
-	write.SliceEnd = encodeSliceEnd(precondition.ID, response)
+	write.SliceEnd, write.DeletedBlocks = encodeSliceEnd(precondition.ID, response), precondition.DeletedBlocks
 	return w.submitWrite(write, precondition)
 }

@@ -7,6 +7,7 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/shard/details"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/chunkstore"
@@ -74,6 +75,9 @@ func (p *readProgress) listUnfinished(yield func(index int) bool) {
 // acceptContents finishes the keys that have their content, and returns the number of the others.
 func (p *readProgress) acceptContents() (unfinishedCount int) {
 	for index := range p.listUnfinished {
+		if p.tiles[index].Data != nil && p.states[index].entry.IsIndexed() {
+			p.acceptTrailer(index)
+		}
 		if p.tiles[index].Data == nil {
 			unfinishedCount++
 			continue
@@ -99,7 +103,7 @@ func (p *readProgress) acceptEntries(isInfoOnly bool) {
 			*result = protocol.ReadResult{Outcome: protocol.OutcomeNotFound}
 			continue
 		}
-		attributeSize += len(entry.Info.Attributes)
+		attributeSize += max(len(entry.Info.Attributes), int(entry.Location.Trailer.Size))
 		switch {
 		case isInfoOnly || entry.Info.Size == 0:
 			*result = protocol.ReadResult{Info: entry.Info}
@@ -132,6 +136,9 @@ func (c *readCall) lookUp() error {
 		if err := c.leader.reader.waiting.run(c, c.loadEntries); err != nil {
 			return err
 		}
+	}
+	if err := c.readPages(); err != nil {
+		return err
 	}
 	c.acceptEntries(c.request.IsInfoOnly)
 	return nil
@@ -189,7 +196,7 @@ func (c *readCall) findLayouts() error {
 // setLayout sets the read of the tile at index, unless holder is nil.
 func (c *readCall) setLayout(index int, holder *state.Segment) {
 	if read, entry := &c.tiles[index], c.states[index].entry; holder != nil {
-		*read = stripe.TileRead{Key: read.Key, Layout: holder.Layout, Offset: entry.Location.Offset, Size: entry.Info.Size, Checksum: entry.Info.Checksum}
+		*read = details.PlanRead(read.Key, entry, holder.Layout)
 	}
 }
 

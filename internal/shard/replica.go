@@ -68,6 +68,9 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 	}
 	r.recentDeletes.addCommands(applied.Commands)
 	r.service.writes.recordPuts(applied.PutCount)
+	if applied.HasShrunkStore {
+		r.service.indexShrunk.Notify()
+	}
 	for _, key := range applied.RemovedCatalogKeys {
 		r.service.emptied.add(key)
 	}

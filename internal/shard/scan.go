@@ -72,9 +72,14 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 	}
 	response := &protocol.ScanResponse{Pages: make([]protocol.Page, len(request.Selections)), HasLocations: request.HasLocations}
 	err := r.term.ReadInRange(sender.keys, func() error {
-		return r.term.Index.List(len(request.Selections), func(source tileindex.Scanner) error {
-			return scanSelections(source, sender, request, response.Pages)
+		var indexed []tileindex.Record
+		err := r.term.Index.List(len(request.Selections), func(source tileindex.Scanner) error {
+			return scanSelections(source, sender, request, response.Pages, &indexed)
 		})
+		if err != nil {
+			return err
+		}
+		return r.completePages(sender, response.Pages, indexed)
 	})
 	if err == nil {
 		r.cleanEmptyLocalities(request, response)
@@ -103,12 +108,14 @@ func (r *tileReader) cleanEmptyLocalities(request *protocol.ScanRequest, respons
 	}
 }
 
-// scanSelections sets one of pages for each selection.
-func scanSelections(source tileindex.Scanner, sender caller, request *protocol.ScanRequest, pages []protocol.Page) (err error) {
+// scanSelections sets one of pages for each selection. It appends the indexed tiles to indexed.
+func scanSelections(
+	source tileindex.Scanner, sender caller, request *protocol.ScanRequest, pages []protocol.Page, indexed *[]tileindex.Record,
+) (err error) {
 	remainingCount := protocol.MaxScanCount
 	for index, selection := range request.Selections {
 		scan := newTileScan(request.Bucket, selection)
-		pages[index], err = scanPage(source, sender, scan, len(selection.Prefix), request.Delimiter, min(request.Limit, remainingCount))
+		pages[index], err = scanPage(source, sender, scan, len(selection.Prefix), request.Delimiter, min(request.Limit, remainingCount), indexed)
 		if err != nil {
 			return err
 		}
@@ -118,7 +125,10 @@ func scanSelections(source tileindex.Scanner, sender caller, request *protocol.S
 }
 
 // scanPage folds the keys that have delimiter after their first prefixLength bytes.
-func scanPage(source tileindex.Scanner, sender caller, scan keyScan, prefixLength int, delimiter string, limit int) (page protocol.Page, err error) {
+func scanPage(
+	source tileindex.Scanner, sender caller, scan keyScan, prefixLength int, delimiter string, limit int,
+	indexed *[]tileindex.Record,
+) (page protocol.Page, err error) {
 	page.Cursor, err = scanKeys(source, sender, scan, func(index *tileindex.Reader, key string) (string, bool) {
 		if len(page.Items) >= limit {
 			return "", true
@@ -131,7 +141,12 @@ func scanPage(source tileindex.Scanner, sender caller, scan keyScan, prefixLengt
 			}
 			return afterAllKeys, false
 		}
-		page.Items = append(page.Items, newItem(key, index.GetEntry()))
+		entry := index.GetEntry()
+		page.Items = append(page.Items, newItem(key, entry))
+		if entry.IsIndexed() {
+			page.Items[len(page.Items)-1].Offset = indexedItemOffset
+			*indexed = append(*indexed, tileindex.Record{Key: index.GetKey(), Exists: true, Entry: entry})
+		}
 		return "", false
 	})
 	return page, err

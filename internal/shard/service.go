@@ -86,6 +86,7 @@ type Config struct {
 	// per second.
 	SplitTileCount int64
 	SplitLoad      int64
+	SlideIndex     jobs.SlideIndexOptions
 }
 
 // Service runs the data shards of one node. It implements replication.Application.
@@ -102,6 +103,7 @@ type Service struct {
 	removedUploads        removedUploads
 	emptied               emptiedDirectories
 	mapChanged            sched.Signal
+	indexShrunk           sched.Signal
 	refusals              refusalMonitor
 	ordering              *ordering.Node
 	handlers              map[rpc.Method]shardHandler
@@ -129,16 +131,19 @@ func NewService(config Config) *Service {
 		stagingWindow: sched.NewSemaphore(config.Scheduler, stagingWindow),
 		scanMemory:    sched.NewSemaphore(config.Scheduler, scanMemorySize),
 		writes:        activityMeter{governor: config.Governor},
+		indexShrunk:   config.Scheduler.NewSignal(),
 		mapChanged:    config.Scheduler.NewSignal(),
 		refusals:      refusalMonitor{logger: config.Logger},
 		replicas:      map[clustermap.ShardID]*shardReplica{},
 	}
 	s.jobs.ExportMap, s.jobs.GetSecretDigest = config.ExportMap, config.GetSecretDigest
+	s.jobs.SlideIndex = config.SlideIndex
 	s.payloadCacheFreeBytes.Store(cmp.Or(config.PayloadCacheSize, DefaultPayloadCacheSize))
 	s.readRates = ratelimit.New(ratelimit.Config{Scheduler: config.Scheduler, NodeID: config.NodeID, Maps: config.Maps, Server: config.Server, Transport: config.Transport})
 	s.addHandlers()
 	config.Scheduler.Go(s.runScheduler)
 	config.Scheduler.Go(s.runUsageCounts)
+	config.Scheduler.Go(s.runIndexReclaim)
 	return s
 }
 

@@ -58,7 +58,9 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 		return &protocol.WriteResponse{ModifiedAt: int64(w.term.Now())}, nil
 	}
 	write := w.orderer.NewWrite(request, sender.keys)
-	result, err := w.runStages(sender, request, &write, maxBytes, commit)
+	var pins writePins
+	defer pins.releaseKeys()
+	result, err := w.runStages(sender, request, &write, &pins, maxBytes, commit)
 	result, err = w.orderer.Finish(&write, result, err)
 	w.paceDeletes(result.DeletedCount)
 	if err != nil {
@@ -70,7 +72,7 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 
 // runStages validates, authorizes, orders, admits and commits one attempt of request.
 func (w *tileWriter) runStages(
-	sender caller, request *protocol.WriteRequest, write *ordering.Write, maxBytes int, commit committer,
+	sender caller, request *protocol.WriteRequest, write *ordering.Write, pins *writePins, maxBytes int, commit committer,
 ) (none state.WriteResult, err error) {
 	if request.Purpose == protocol.PurposeResolve {
 		return none, errResolved
@@ -92,6 +94,9 @@ func (w *tileWriter) runStages(
 		return *earlier, nil
 	}
 	if err := w.admitWrite(sender, request, write); err != nil {
+		return none, err
+	}
+	if err := w.expandTargets(sender, write, pins); err != nil {
 		return none, err
 	}
 	if err := w.orderer.Check(write); err != nil {

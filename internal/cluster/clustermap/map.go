@@ -3,6 +3,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"context"
 	"sort"
 	"time"
@@ -107,12 +108,22 @@ type Settings struct {
 	ReclaimTime time.Duration `json:"reclaim_time"`
 	// ScrubPeriod is the time in which every chunk is verified once. With 0, it depends on the disk.
 	ScrubPeriod time.Duration `json:"scrub_period,omitempty"`
+	// SlideIndexDelay is 0 for the default.
+	SlideIndexDelay time.Duration `json:"slide_index_delay,omitempty"`
 	// The zero values of Audit and AuditRetention are the defaults.
 	Audit          AuditMode     `json:"audit,omitempty"`
 	AuditRetention time.Duration `json:"audit_retention,omitempty"`
 	// Level is the feature level in force; see GetLevel.
 	Level     Level     `json:"level,omitempty"`
 	Rebalance Rebalance `json:"rebalance,omitzero"`
+}
+
+// DefaultSlideIndexDelay outlasts the upload of a slide, and the checks and corrections that follow it.
+const DefaultSlideIndexDelay = 6 * time.Hour
+
+// GetSlideIndexDelay returns the time without a change after which a slide gets its slide index.
+func (s Settings) GetSlideIndexDelay() time.Duration {
+	return cmp.Or(s.SlideIndexDelay, DefaultSlideIndexDelay)
 }
 
 // GetMaxTileSize returns the limit of a tile's content. It fits the narrowest stripe.

@@ -74,6 +74,8 @@ func validateSettings(settings clustermap.Settings) error {
 		return fmt.Errorf("--audit-retention %v must be at least %v", settings.AuditRetention, clustermap.MinAuditRetention)
 	case !slices.Contains([]clustermap.AuditMode{"", clustermap.AuditAll, clustermap.AuditAdmin}, settings.Audit):
 		return fmt.Errorf("--audit %q must be %s or %s", settings.Audit, clustermap.AuditAll, clustermap.AuditAdmin)
+	case settings.SlideIndexDelay < 0:
+		return fmt.Errorf("--slide-index-delay %v must be positive", settings.SlideIndexDelay)
 	case settings.RepairDelay <= 0:
 		return fmt.Errorf("--repair-delay %v must be positive", settings.RepairDelay)
 	case settings.ReclaimTime < time.Second:
@@ -104,6 +106,8 @@ func Bootstrap(ctx context.Context, scheduler sched.Scheduler, transport rpc.Tra
 		RepairDelay: cmp.Or(options.Settings.RepairDelay, DefaultSettings.RepairDelay),
 		ReclaimTime: cmp.Or(options.Settings.ReclaimTime, DefaultSettings.ReclaimTime),
 		Level:       options.Settings.Level,
+
+		SlideIndexDelay: options.Settings.SlideIndexDelay,
 	}
 	if err := ValidateLayout(len(options.Addresses), options.ShardCount, options.Settings); err != nil {
 		return nil, err

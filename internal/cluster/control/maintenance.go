@@ -73,6 +73,7 @@ func planSettings(current *state, changed clustermap.Settings) (*delta, error) {
 	settings.RepairDelay = cmp.Or(changed.RepairDelay, settings.RepairDelay)
 	settings.ReclaimTime = cmp.Or(changed.ReclaimTime, settings.ReclaimTime)
 	settings.ScrubPeriod = cmp.Or(changed.ScrubPeriod, settings.ScrubPeriod)
+	settings.SlideIndexDelay = cmp.Or(changed.SlideIndexDelay, settings.SlideIndexDelay)
 	settings.Audit = cmp.Or(changed.Audit, settings.Audit)
 	settings.AuditRetention = cmp.Or(changed.AuditRetention, settings.AuditRetention)
 	if changed.ScrubPeriod == AutomaticScrubPeriod {

@@ -43,6 +43,7 @@ type NodeReport struct {
 	ClusterID    string `json:"cluster_id"`
 	StorageEpoch uint64 `json:"storage_epoch"`
 	MapVersion   uint64 `json:"map_version"`
+	IndexBytes   int64  `json:"index_bytes,omitempty"`
 	// NodesVersion is the last version, up to MapVersion, that changed a node.
 	NodesVersion uint64          `json:"nodes_version"`
 	Map          *clustermap.Map `json:"map,omitempty"`

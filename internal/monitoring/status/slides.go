@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"io"
 
+	"stripeseal/internal/base/bytesize"
+
 	"github.com/dustin/go-humanize"
 )
 
@@ -26,4 +28,6 @@ func (v *view) countSlideRecords(known KnownTotals) *int64 {
 func (s *Status) printSlideRecords(table io.Writer) {
 	count := cmp.Or(s.SlideRecordCount, new(int64))
 	printRow(table, s.SlideRecordCount != nil, "Slide records", "%s", humanize.Comma(*count))
+	printRow(table, s.HasTileTotals, "Index", "%v on SSDs; %s tiles are in slide indexes",
+		bytesize.Size(s.IndexBytes), humanize.Comma(s.SlideIndexTileCount))
 }

@@ -94,6 +94,10 @@ type Status struct {
 	// SlideRecordCount counts each slide once for each shard that has tiles of it. It is nil unless every shard knows
 	// its slides.
 	SlideRecordCount *int64 `json:"slide_record_count"`
+	// SlideIndexTileCount is the tiles whose entries a slide index has replaced.
+	SlideIndexTileCount int64 `json:"slide_index_tile_count"`
+	// IndexBytes is the size of the index's table files on the SSDs of all reachable nodes.
+	IndexBytes int64 `json:"index_bytes"`
 	// CheckpointBytes is the size of the index checkpoints. CheckpointLagSeconds is the longest time for
 	// which a delete or a seal has been waiting for one.
 	CheckpointBytes      int64   `json:"checkpoint_bytes"`

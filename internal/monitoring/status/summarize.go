@@ -60,6 +60,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 	if report != nil {
 		record, infos = record.Merge(report.NodeCounters, now), report.DeviceInfos
 		node.JournalUsedBytes, node.JournalCapacityBytes = report.JournalUsedBytes, report.JournalCapacityBytes
+		s.IndexBytes += report.IndexBytes
 		node.ClockErrorSeconds = report.ClockError.Seconds()
 		node.SetAside, node.AuditFailure, node.SSDFill = report.SetAside, report.AuditFailure, report.SSDFill
 		node.Certificates = report.Certificates
@@ -159,6 +160,7 @@ func (s *Status) addReport(report leaderReport) {
 	s.LogicalBytesWritten += report.LogicalBytesWritten
 	s.LogicalBytesSealed += report.LogicalBytesSealed
 	s.TileCount += report.TileCount
+	s.SlideIndexTileCount += report.SlideIndexTileCount
 	s.LiveBytes += report.LiveBytes
 	s.DeadBytes += report.DeadBytes
 	s.StagedBytes += report.StagedBytes

@@ -33,7 +33,8 @@ func (k KnownTotals) listUnknownFields() (names []string) {
 		names = append(names, "logical_bytes_written", "logical_bytes_sealed")
 	}
 	if !k.HasTileTotals {
-		names = append(names, "tile_count", "live_bytes", "dead_bytes", "staged_bytes", "segment_count", "degraded_segment_count",
+		names = append(names, "slide_index_tile_count",
+			"tile_count", "live_bytes", "dead_bytes", "staged_bytes", "segment_count", "degraded_segment_count",
 			"stored_bytes", "padding_bytes", "compaction_budget_bytes", "reclaim_backlog_bytes", "degraded_checkpoint_stripe_count")
 	}
 	if !k.HasDeviceTotals {

@@ -26,6 +26,9 @@ const (
 	SlideHeaderRecordKind    = 0xd0 // none: tileindex.SlideStatus, the migration's cursor, recent small localities
 	SlideRecordKind          = 0xd1 // locality: tileindex.Slide
 	SlidePartitionRecordKind = 0xd2 // locality, rest of the first key: tileindex.Partition
+	BlockRecordKind          = 0xd8 // last routing key: tileindex.Block
+	BlockBodyRecordKind      = 0xd9 // last routing key: the keys, locations and sizes of that block
+	StaleTrailerRecordKind   = 0xda // segment ID: nothing; the segment has had a tileindex.TrailerStale
 	HistoryRecordKind        = 0xc8 // log, generation, offset: a part of the writehistory.History
 )
 
@@ -57,6 +60,9 @@ var recordFormats = [256]struct {
 	SlideHeaderRecordKind:    {"slide header", RecordVersion1},
 	SlideRecordKind:          {"slide record", RecordVersion1},
 	SlidePartitionRecordKind: {"slide partition record", RecordVersion1},
+	BlockRecordKind:          {"block of a slide index", RecordVersion1},
+	BlockBodyRecordKind:      {"block body of a slide index", RecordVersion1},
+	StaleTrailerRecordKind:   {"stale trailer record", RecordVersion1},
 	HistoryRecordKind:        {"history record", RecordVersion1},
 }
 

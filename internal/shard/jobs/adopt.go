@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/details"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
@@ -194,16 +196,33 @@ func matchesMemberKey(key tile.RoutingKey, member *segment.Tile) bool {
 }
 
 func (j *Set) listBrokenTiles(broken map[chunkstore.SegmentID]*brokenSegment) (tilesByMD5, error) {
-	tiles := tilesByMD5{}
+	var keys []tile.RoutingKey
 	err := j.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
 		for isValid := index.Seek(tileindex.AllKeys.Start); isValid; isValid = index.Next() {
 			if key := index.GetKey(); !key.IsCatalog() {
 				if entry := index.GetEntry(); broken[entry.Location.Segment] != nil {
-					tiles[entry.Info.MD5] = append(tiles[entry.Info.MD5], newLiveTile(key, entry))
+					keys = append(keys, key)
 				}
 			}
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
+	// No block is added while the adoption is pending. A tile without its details can match nothing.
+	defer j.Details.PinKeys(keys)()
+	records, err := j.Details.Expand(keys, details.Access{Cause: device.CauseRepair})
+	tiles := tilesByMD5{}
+	for _, record := range records {
+		if entry := &record.Entry; entry.IsIndexed() && !hasLostDetails(entry, broken) {
+			return nil, err
+		} else if !entry.IsIndexed() && broken[entry.Location.Segment] != nil {
+			tiles[entry.Info.MD5] = append(tiles[entry.Info.MD5], newLiveTile(record.Key, *entry))
+		}
+	}
+	if errors.Is(err, details.ErrUnreadable) {
+		err = nil
+	}
 	return tiles, err
 }
 
@@ -226,7 +245,7 @@ func (t tilesByMD5) takeMatch(member *segment.Tile, keys tile.Range) *liveTile {
 	index, _ := slices.BinarySearchFunc(tiles, max(member.Key, keys.Start), func(candidate *liveTile, key tile.RoutingKey) int {
 		return strings.Compare(string(candidate.key), string(key))
 	})
-	if index == len(tiles) || tiles[index].size != member.Size || tiles[index].checksum != wire.Checksum(member.Data) ||
+	if index == len(tiles) || tiles[index].size != len(member.Data) || tiles[index].checksum != wire.Checksum(member.Data) ||
 		!matchesMemberKey(tiles[index].key, member) || !keys.Contains(tiles[index].key) {
 		return nil
 	}
@@ -244,7 +263,7 @@ func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.Segmen
 		return err
 	}
 	chunks, err := inventory.ReadChunks(id)
-	layout, members := segment.RebuildLayout(id, chunks)
+	layout, members := rebuildSegment(id, chunks)
 	if layout == nil {
 		return err
 	}
@@ -263,6 +282,7 @@ func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.Segmen
 			continue
 		}
 		if match := candidates.takeMatch(&members[index], keys); match != nil {
+			adoptTrailer(match, &members[index], id)
 			adopted.tiles = append(adopted.tiles, match)
 			members[index].Key, members[index].IsKeyPartial = match.key, false
 		}

@@ -102,7 +102,7 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	if !c.runner.canStart(jobCheckpoint) {
 		return
 	}
-	if tileCount := c.state.GetTotals().TileCount; 2*tileCount < c.measuredTileCount {
+	if tileCount := c.state.GetTotals().CountTileRecords(); 2*tileCount < c.measuredTileCount {
 		c.requiredBytes = 0
 	}
 	if (isDue || isOverdue || isRecovered) && c.isSettled(clusterMap) {
@@ -212,7 +212,7 @@ func (c *Checkpointer) observeMap(clusterMap *clustermap.Map) bool {
 
 func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause) checkpointPlan {
 	totals := c.state.GetTotals()
-	plan := checkpointPlan{previous: status.Manifest, rangeState: c.state.GetRangeState(), tileCount: totals.TileCount, cause: cause, allowance: math.MaxInt64}
+	plan := checkpointPlan{previous: status.Manifest, rangeState: c.state.GetRangeState(), tileCount: totals.CountTileRecords(), cause: cause, allowance: math.MaxInt64}
 	previous := plan.previous
 	// The lost entries of an earlier generation may have freed parts of its checkpoint.
 	plan.isBase = c.needsBase || !previous.HasRecords() || !previous.IsOfGeneration(c.term.Number) || previous.Keys != plan.rangeState.Keys
@@ -237,7 +237,7 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 		usage.TurnoverBytes, usage.TurnoverBalance = totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
 		plan.allowance = c.budget.GetAllowance(usage)
 	}
-	plan.isBase = plan.isBase || previous.IsBaseDue(totals.TileCount) && plan.allowance >= previous.EstimateBaseSize(totals.TileCount, plan.size.chainBytes)
+	plan.isBase = plan.isBase || previous.IsBaseDue(totals.CountTileRecords()) && plan.allowance >= previous.EstimateBaseSize(totals.CountTileRecords(), plan.size.chainBytes)
 	return plan
 }
 

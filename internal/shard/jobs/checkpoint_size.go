@@ -41,7 +41,7 @@ type baseSample struct{ baseBytes, tileCount, changedBytes int64 }
 
 // startSample returns a sample without baseBytes.
 func (s *checkpointSizer) startSample() baseSample {
-	return baseSample{tileCount: s.state.GetTotals().TileCount, changedBytes: s.state.GetKeyLog().GetChangedBytes()}
+	return baseSample{tileCount: s.state.GetTotals().CountTileRecords(), changedBytes: s.state.GetKeyLog().GetChangedBytes()}
 }
 
 func (s *checkpointSizer) finishSample(sample baseSample, baseBytes int64) {
@@ -56,7 +56,7 @@ func (s *checkpointSizer) getMaxErrorBytes() int64 {
 
 // estimateSize assumes that the tiles since the last sample have records of the same mean size.
 func (s *checkpointSizer) estimateSize() checkpointSize {
-	addedCount := max(s.state.GetTotals().TileCount-s.last.tileCount, 0)
+	addedCount := max(s.state.GetTotals().CountTileRecords()-s.last.tileCount, 0)
 	addedBytes := min(s.last.baseBytes/max(s.last.tileCount, 1)*addedCount, s.getMaxErrorBytes(), s.last.baseBytes)
 	return checkpointSize{chainBytes: s.state.GetSegments().GetTotals().CheckpointBytes, baseBytes: s.last.baseBytes + addedBytes}
 }

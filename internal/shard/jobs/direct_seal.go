@@ -23,7 +23,10 @@ func (j *Set) WriteDirectStripes(write *state.WriteOperation, keys []tile.Routin
 		stagedBytes += len(data)
 		if _, isRepeated := mutationIndexes[key]; len(data) > 0 && !isRepeated {
 			mutationIndexes[key] = index
-			tiles = append(tiles, &liveTile{key: key, size: len(data), checksum: write.Mutations[index].Info.Checksum, data: data})
+			mutation := &write.Mutations[index]
+			tiles = append(tiles, &liveTile{
+				key: key, size: len(data), checksum: mutation.Info.Checksum, data: data, info: mutation.Info, isUndated: !mutation.IsBackdated,
+			})
 		}
 	}
 	var stripes []*WrittenStripe
@@ -42,7 +45,9 @@ func (j *Set) WriteDirectStripes(write *state.WriteOperation, keys []tile.Routin
 		write.Segments = append(write.Segments, written.record)
 		stagedBytes -= written.record.Layout.TileBytes
 		for _, placed := range written.tiles {
-			write.Placements[mutationIndexes[placed.key]] = state.Placement{SegmentNumber: len(write.Segments), Offset: placed.targetOffset}
+			write.Placements[mutationIndexes[placed.key]] = state.Placement{
+				SegmentNumber: len(write.Segments), Offset: placed.targetOffset, Trailer: placed.trailer,
+			}
 		}
 	}
 	if stagedBytes <= protocol.MaxWriteBytes {

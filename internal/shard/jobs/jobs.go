@@ -9,6 +9,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/catalog"
+	"stripeseal/internal/shard/details"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
@@ -28,6 +29,10 @@ type Node struct {
 	ExportMap func() MapExport
 	// GetSecretDigest returns the MapExport.SecretDigest that an export would have now.
 	GetSecretDigest func() uint64
+
+	SlideIndex SlideIndexOptions
+	// slideIndexLock is held during each task of a SlideIndexer.
+	slideIndexLock *sched.Semaphore
 
 	failures jobFailureLog
 	// repairLock is held during a paced rebuild, and guards repairIdleAt.
@@ -50,6 +55,7 @@ func NewNode(scheduler sched.Scheduler, splits SplitRegistry, splitTileCount, sp
 		CheckpointQuota:   CheckpointQuota{baseLock: sched.NewSemaphore(scheduler, 1)},
 		slideStepLock:     sched.NewSemaphore(scheduler, 1),
 		placementLoadLock: sched.NewSemaphore(scheduler, 1),
+		slideIndexLock:    sched.NewSemaphore(scheduler, 1),
 		repairLock:        sched.NewSemaphore(scheduler, 1),
 	}
 }
@@ -68,6 +74,7 @@ type environment struct {
 	adoption       *adoptionState
 	retention      *retention
 	capacity       capacityModel
+	Details        *details.Source
 	// requestBase is that of the Checkpointer, and scheduleReclaim that of the Set.
 	requestBase     func(part chunkstore.SegmentID)
 	scheduleReclaim func()
@@ -82,6 +89,7 @@ type Set struct {
 	Splitter     *Splitter
 	Reclaimer    *Reclaimer
 	Rebalancer   *Rebalancer
+	SlideIndexer *SlideIndexer
 	compactor    *compactor
 	repairer     *repairer
 	slides       *slideMaintainer
@@ -109,6 +117,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	e.requestBase, e.scheduleReclaim = j.Checkpointer.requestBase, j.scheduleReclaim
 	j.Splitter = &Splitter{environment: e, sealer: j.Sealer, load: loadTracker{limit: node.splitLoad, windowStart: term.Now()}}
 	j.slides = &slideMaintainer{environment: e, unbalanced: map[tile.RoutingKey]struct{}{}}
+	e.Details, j.SlideIndexer = details.NewSource(term), newSlideIndexer(e)
 	j.Purger = &Purger{
 		environment: e, reclaimer: j.Reclaimer, splitter: j.Splitter, sealer: j.Sealer, checkpointer: j.Checkpointer,
 		requests: map[protocol.RequestID]*purgeProgress{},
@@ -141,6 +150,8 @@ func (j *Set) Schedule() {
 	j.term.Index.RemoveIdleFilters(j.term.Now())
 	j.Splitter.scheduleSplit(clusterMap)
 	j.slides.scheduleMaintenance(clusterMap)
+	j.SlideIndexer.scheduleIndexing(clusterMap)
+	j.SlideIndexer.scheduleHistoryExpiry(clusterMap)
 }
 
 // scheduleReclaim follows a compaction or a checkpoint at once, because on full disks each step of reclaiming space
@@ -173,7 +184,8 @@ func (j *Set) FinishApply(applied *state.Applied) {
 	j.runner.lock()
 	defer j.runner.unlock()
 	j.chunks.noteLayoutChanges(applied.LayoutChanges)
-	j.Splitter.noteChanges(applied.Records)
+	j.Splitter.noteChanges(applied)
+	j.SlideIndexer.noteChanges(applied.Records)
 	j.slides.noteChanges(applied.Slides)
 	if clusterMap := j.term.Maps.GetMap(); applied.HasDeadSegment && clusterMap != nil {
 		j.Reclaimer.scheduleFree(clusterMap)

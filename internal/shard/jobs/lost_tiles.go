@@ -83,8 +83,11 @@ type brokenSegment struct {
 }
 
 func (s *brokenSegment) hasLost(entry *tileindex.Entry) bool {
-	offset := entry.Location.Offset
-	return slices.Contains(s.isMissing[offset/s.chunkDataSize:(offset+entry.Info.Size-1)/s.chunkDataSize+1], true)
+	return s.hasLostRange(entry.Location.Offset, entry.Info.Size)
+}
+
+func (s *brokenSegment) hasLostRange(offset, size int) bool {
+	return slices.Contains(s.isMissing[offset/s.chunkDataSize:(offset+size-1)/s.chunkDataSize+1], true)
 }
 
 // findBrokenSegments returns an error while chunks that the leader has not asked about decide whether a segment is broken.
@@ -132,10 +135,10 @@ func (j *Set) collectBrokenSegments(clusterMap *clustermap.Map) (map[chunkstore.
 
 // checkSegment returns nil unless the segment is known to be broken. A chunk counts as missing from minMissing on.
 // The caller holds the runner's lock.
-func (j *Set) checkSegment(checked *state.Segment, clusterMap *clustermap.Map, minMissing chunkHealth) (_ *brokenSegment, isKnown bool) {
+func (e *environment) checkSegment(checked *state.Segment, clusterMap *clustermap.Map, minMissing chunkHealth) (_ *brokenSegment, isKnown bool) {
 	layout, missingCount, unverifiedCount := checked.Layout, 0, 0
 	isMissing := make([]bool, len(layout.Chunks))
-	j.chunks.visitChunks(layout, clusterMap, func(position int, health chunkHealth) {
+	e.chunks.visitChunks(layout, clusterMap, func(position int, health chunkHealth) {
 		if health >= minMissing {
 			isMissing[position] = true
 			missingCount++
@@ -235,7 +238,8 @@ func (j *Set) ListUnreadable(clusterMap *clustermap.Map, keys tile.Range) (page 
 			}
 			switch entry := index.GetEntry(); {
 			case entry.IsLost() && key.IsInAuditLog(): // Nobody can write it again, and a query shows it as a gap.
-			case entry.IsLost(), broken[entry.Location.Segment] != nil && broken[entry.Location.Segment].hasLost(&entry):
+			case entry.IsLost(), broken[entry.Location.Segment] != nil && broken[entry.Location.Segment].hasLost(&entry),
+				hasLostDetails(&entry, broken):
 				page.Tiles = append(page.Tiles, key)
 			case checksStaged && entry.Location.IsStaged():
 				staged = append(staged, newLiveTile(key, entry))

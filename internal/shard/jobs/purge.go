@@ -103,6 +103,9 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pend
 	if err := p.purgePayloads(target, counts); err != nil {
 		return nil, err
 	}
+	if err := p.purgeBlocks(target); err != nil {
+		return nil, fmt.Errorf("purge the slide indexes: %w", err)
+	}
 	if err := p.purgeSegments(target, counts); err != nil {
 		return nil, err
 	}
@@ -177,7 +180,7 @@ func (p *Purger) purgePayloads(target purgeTarget, counts *protocol.PurgeCounts)
 }
 
 func (p *Purger) purgeSegments(target purgeTarget, counts *protocol.PurgeCounts) error {
-	candidates, err := p.state.GetSegments().SelectPartlyLive(func(candidate *state.Segment) bool { return target.mayMatch(candidate.SegmentRecord) })
+	candidates, err := p.selectCandidates(target)
 	if err != nil {
 		return err
 	}
@@ -254,15 +257,15 @@ func (p *Purger) evacuateSegment(record state.SegmentRecord, target purgeTarget,
 	if p.relocator.getLiveBytes(record.Layout) == 0 && !isShared {
 		return true, nil
 	}
-	isAffected, err := p.hasDeadMatch(record.Layout, target, isShared)
+	isAffected, err := p.hasDeadMatch(record, target, isShared)
 	if err != nil || !isAffected {
 		return false, err
 	}
 	return true, rewrite([]state.SegmentRecord{record}, device.CausePurge)
 }
 
-func (p *Purger) hasDeadMatch(layout *segment.Layout, target purgeTarget, isShared bool) (bool, error) {
-	directory, err := p.term.Stripes.ReadDirectory(layout, device.CausePurge)
+func (p *Purger) hasDeadMatch(record state.SegmentRecord, target purgeTarget, isShared bool) (bool, error) {
+	directory, err := p.term.Stripes.ReadDirectory(record.Layout, device.CausePurge)
 	if err != nil {
 		return false, err
 	}
@@ -272,7 +275,6 @@ func (p *Purger) hasDeadMatch(layout *segment.Layout, target purgeTarget, isShar
 	if isShared {
 		return len(matches) > 0, nil
 	}
-	liveCount := 0
-	err = p.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) { liveCount = len(findLiveMembers(index, layout.ID, matches)) })
+	liveCount, err := p.countCurrentMembers(record, matches)
 	return liveCount < len(matches), err
 }

@@ -84,13 +84,14 @@ func (p rebalancePlanner) isNew(id clustermap.NodeID) bool {
 // every shard that has live tiles in it.
 func (p rebalancePlanner) planSegment(holder *state.Segment) rebalanceStep {
 	layout := holder.Layout
-	// The parts of a checkpoint have few data chunks on purpose.
-	isNarrow := p.groups.IsNarrow(layout) && (!checkpoint.IsPart(layout.ID) || layout.ParityCount < p.groups.Geometry.ParityCount)
+	// The parts of a checkpoint and listing tables have few data chunks on purpose.
+	hasTiles := !checkpoint.IsPart(layout.ID) && !layout.ID.IsListingTable()
+	isNarrow := p.groups.IsNarrow(layout) && (hasTiles || layout.ParityCount < p.groups.Geometry.ParityCount)
 	if p.mayWiden && (isNarrow || p.isTooWideForRacks(layout)) {
 		if holder.LiveBytes == 0 {
 			return rebalanceStep{}
 		}
-		contentBytes := int64(holder.LiveBytes) * int64(layout.TileBytes+layout.DirectorySize) / int64(layout.TileBytes)
+		contentBytes := int64(holder.LiveBytes) * int64(layout.GetDirectoryOffset()+layout.DirectorySize) / int64(layout.TileBytes)
 		return rebalanceStep{id: layout.ID, estimate: RebalanceEstimate{
 			WidenedSegmentCount: 1, ReadBytes: contentBytes, FreedBytes: int64(holder.GetAttributedPart(layout.GetStoredBytes())),
 			WrittenBytes: contentBytes * int64(p.groups.Geometry.GetWidth()) / int64(p.groups.Geometry.DataCount),

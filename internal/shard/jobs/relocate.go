@@ -51,10 +51,14 @@ type liveTile struct {
 	partialKey tile.RoutingKey
 	// targetOffset is the tile's offset in its new segment.
 	targetOffset int
+	// info is for the tile's new trailer. It has no time yet if isUndated.
+	info      tile.Info
+	isUndated bool
+	trailer   tileindex.Trailer
 }
 
 func newLiveTile(key tile.RoutingKey, entry tileindex.Entry) *liveTile {
-	return &liveTile{key: key, source: entry.Location, size: entry.Info.Size, checksum: entry.Info.Checksum}
+	return &liveTile{key: key, source: entry.Location, size: entry.Info.Size, checksum: entry.Info.Checksum, info: entry.Info}
 }
 
 func sumSizes(tiles []*liveTile) int {
@@ -80,10 +84,13 @@ type stripeLimits struct {
 	geometry          segment.Geometry
 	maxChunkSize      int
 	allowsSmallStripe bool
+	allowsTrailers    bool
 }
 
 func newStripeLimits(geometry segment.Geometry, clusterMap *clustermap.Map) stripeLimits {
-	return stripeLimits{geometry: geometry, maxChunkSize: clusterMap.Settings.ChunkSize}
+	return stripeLimits{
+		geometry: geometry, maxChunkSize: clusterMap.Settings.ChunkSize, allowsTrailers: clusterMap.HasLevel(clustermap.Level3),
+	}
 }
 
 func (s stripeLimits) getCapacity() int { return segment.GetStripeCapacity(s.geometry, s.maxChunkSize) }
@@ -101,6 +108,7 @@ func (r *relocator) chooseStripeLimits(cause device.Cause) (stripeLimits, error)
 // packStripes divides tiles, which have distinct keys and are oldest first, into full stripes. It
 // stops when no stripe can be filled, or when isEnough accepts the size and count of the rest.
 func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes, restCount int) bool) (stripes [][]*liveTile, rest []*liveTile) {
+	planTrailers(tiles, limits)
 	isPacked := make([]bool, len(tiles))
 	var groups [][]segment.Tile
 	groupIndexes := map[tile.RoutingKey]int{}
@@ -117,7 +125,7 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 				groups = append(groups, nil)
 			}
 		}
-		groups[groupIndex] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size, Index: index})
+		groups[groupIndex] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size + int(added.trailer.Size), Index: index})
 	}
 	for restBytes, restCount := sumSizes(tiles), len(tiles); restCount > 0 && !isEnough(restBytes, restCount); {
 		chosen := segment.Limits{
@@ -128,7 +136,7 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 		}
 		packed := make([]*liveTile, len(chosen))
 		for index, member := range chosen {
-			packed[index], isPacked[member.Index], restBytes = tiles[member.Index], true, restBytes-member.Size
+			packed[index], isPacked[member.Index], restBytes = tiles[member.Index], true, restBytes-tiles[member.Index].size
 			packed[index].partialKey = ""
 			if member.IsKeyPartial {
 				packed[index].partialKey = member.Key
@@ -155,6 +163,7 @@ func listMembers(tiles []*liveTile) []segment.Tile {
 	members := make([]segment.Tile, len(tiles))
 	for index, member := range tiles {
 		members[index] = segment.Tile{Key: cmp.Or(member.partialKey, member.key), IsKeyPartial: member.partialKey != "", Size: member.size, Data: member.data}
+		members[index].Size += int(member.trailer.Size)
 	}
 	return members
 }
@@ -163,7 +172,11 @@ func listMembers(tiles []*liveTile) []segment.Tile {
 // with those could take as much space as it frees.
 func hasLargeDirectory(tiles []*liveTile) bool {
 	tileBytes := sumSizes(tiles)
-	return segment.GetContentSize(listMembers(tiles))-tileBytes > max(tileBytes/4, device.BlockSize)
+	directorySize := segment.GetContentSize(listMembers(tiles)) - tileBytes
+	for _, member := range tiles {
+		directorySize -= int(member.trailer.Size)
+	}
+	return directorySize > max(tileBytes/4, device.BlockSize)
 }
 
 // packRest adds the rest of packStripes to its last stripe, or else gives it one with smaller chunks than
@@ -192,6 +205,13 @@ type WrittenStripe struct {
 }
 
 func (r *relocator) writeStripe(tiles []*liveTile, geometry segment.Geometry, cause device.Cause, urgency stripe.Urgency) (*WrittenStripe, error) {
+	return r.writeSegment(tiles, 0, geometry, cause, urgency)
+}
+
+// writeSegment is writeStripe for a segment that has flags in its ID.
+func (r *relocator) writeSegment(
+	tiles []*liveTile, flags uint64, geometry segment.Geometry, cause device.Cause, urgency stripe.Urgency,
+) (*WrittenStripe, error) {
 	// A leader that resumes after a pause could not commit the stripe.
 	if err := r.term.Replica.ConfirmLeadership(r.term.Number).Wait(); err != nil {
 		return nil, err
@@ -201,7 +221,8 @@ func (r *relocator) writeStripe(tiles []*liveTile, geometry segment.Geometry, ca
 	for _, member := range tiles {
 		record.FirstKey, record.LastKey = min(record.FirstKey, member.key), max(record.LastKey, member.key)
 	}
-	id := chunkstore.SegmentID{Shard: r.term.ID, WriteID: r.runner.openWrite()}
+	id := chunkstore.SegmentID{Shard: r.term.ID, WriteID: r.runner.openFlaggedWrite(flags)}
+	encodeTrailers(members, tiles, id)
 	written, err := r.term.Stripes.Write(id, geometry, members, cause, urgency)
 	if err != nil {
 		r.runner.closeWrite(id.WriteID)
@@ -276,7 +297,10 @@ func (r *relocator) commitMoves(written *WrittenStripe, cause device.Cause, slic
 		tiles, putCount := rest[:min(count, len(rest))], r.term.Sequencer.GetStagedPutCount()
 		relocation := &state.RelocateOperation{Cause: cause, Target: written.record.Layout.ID, Added: added, Moves: make([]state.Move, len(tiles))}
 		for index, moved := range tiles {
-			relocation.Moves[index] = state.Move{Key: moved.key, Source: moved.source, Offset: moved.targetOffset}
+			relocation.Moves[index] = state.Move{
+				Key: moved.key, Source: moved.source, Offset: moved.targetOffset,
+				Trailer: moved.trailer, TrailerHash: moved.trailer.HashFields(&moved.info),
+			}
 		}
 		if err = r.term.CommitWithRetry(relocation, nil); err != nil {
 			break
@@ -312,13 +336,16 @@ func (r *relocator) restageTiles(tiles []*liveTile, cause device.Cause) error {
 	return nil
 }
 
+func (r *relocator) getRewriteUrgency() stripe.Urgency {
+	if r.usesReserve {
+		return stripe.Reserved
+	}
+	return stripe.Paced
+}
+
 // rewriteIntoStripes relocates tiles into full stripes, and returns those that fill none.
 func (r *relocator) rewriteIntoStripes(tiles []*liveTile, cause device.Cause) ([]*liveTile, error) {
-	urgency := stripe.Paced
-	if r.usesReserve {
-		urgency = stripe.Reserved
-	}
-	stripes, rest, err := r.writeStripes(tiles, cause, urgency)
+	stripes, rest, err := r.writeStripes(tiles, cause, r.getRewriteUrgency())
 	for _, written := range stripes {
 		err = errors.Join(err, r.commitStripe(written, cause))
 	}

@@ -45,6 +45,8 @@ type Report struct {
 	TileCount          int64 `json:"tile_count"`
 	// SlideRecordCount is the slide records that have tiles. It is nil until they are known.
 	SlideRecordCount *int64 `json:"slide_record_count,omitempty"`
+	// SlideIndexTileCount is the tiles that have no entry of their own.
+	SlideIndexTileCount int64 `json:"slide_index_tile_count,omitempty"`
 	// LiveBytes includes StagedBytes.
 	LiveBytes   int64 `json:"live_bytes"`
 	StagedBytes int64 `json:"staged_bytes"`
@@ -109,6 +111,7 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 	if slides := j.state.GetSlideStatus(); slides.Phase == tileindex.SlidesKnown {
 		report.SlideRecordCount = &slides.SlideCount
 	}
+	report.SlideIndexTileCount = j.state.GetTotals().Indexed.TileCount
 	report.RebalanceRemainingBytes = j.Rebalancer.getRemainingBytes(clusterMap.Settings.Rebalance)
 	if j.state.GetTotals().PinnedBytes > 0 {
 		report.IsFullyRedundant = report.IsFullyRedundant && status.MinPayloadCopies >= clustermap.PayloadCopyCount

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/shard/details"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/checkpoint"
@@ -17,6 +20,7 @@ import (
 // rewriteSegments relocates all live tiles of reserved segments, which leaves them wholly dead.
 func (r *relocator) rewriteSegments(records []state.SegmentRecord, cause device.Cause) error {
 	var sources []segmentTiles
+	var tables []state.SegmentRecord
 	for _, record := range records {
 		if checkpoint.IsPart(record.Layout.ID) {
 			r.runner.lock()
@@ -24,11 +28,18 @@ func (r *relocator) rewriteSegments(records []state.SegmentRecord, cause device.
 			r.runner.unlock()
 			return fmt.Errorf("segment %v waits for a new checkpoint", record.Layout.ID)
 		}
+		if record.Layout.ID.IsListingTable() {
+			tables = append(tables, record)
+			continue
+		}
 		tiles, err := r.listSealedTiles(record.Layout, cause)
 		if err != nil {
 			return err
 		}
 		sources = append(sources, segmentTiles{record.Layout, tiles})
+	}
+	if err := r.rewriteTables(tables, cause); err != nil || len(sources) == 0 {
+		return err
 	}
 	return r.rewriteTiles(sources, cause)
 }
@@ -40,6 +51,11 @@ type segmentTiles struct {
 }
 
 func (r *relocator) rewriteTiles(sources []segmentTiles, cause device.Cause) error {
+	release, err := r.expandTiles(sources, cause)
+	defer release()
+	if err != nil {
+		return err
+	}
 	var survivors []*liveTile
 	var reads []stripe.TileRead
 	for _, source := range sources {
@@ -98,4 +114,32 @@ func (r *relocator) getLiveBytes(layout *segment.Layout) int {
 		return current.LiveBytes
 	}
 	return 0
+}
+
+// expandTiles expands the indexed tiles of sources, which a relocation skips, and sets their details. It removes the
+// tiles that have changed. They are not indexed again until release is called, which is never nil.
+func (r *relocator) expandTiles(sources []segmentTiles, cause device.Cause) (release func(), err error) {
+	var keys []tile.RoutingKey
+	for _, source := range sources {
+		for _, moved := range source.tiles {
+			keys = append(keys, moved.key)
+		}
+	}
+	slices.Sort(keys)
+	release = r.Details.PinKeys(keys)
+	records, err := r.Details.Expand(keys, details.Access{Cause: cause})
+	for index := range sources {
+		if err != nil {
+			r.chunks.recordFailure(sources[index].layout.ID)
+			continue
+		}
+		sources[index].tiles = slices.DeleteFunc(sources[index].tiles, func(moved *liveTile) bool {
+			position, _ := slices.BinarySearch(keys, moved.key)
+			current := &records[position]
+			isUnchanged := current.Exists && current.Entry.Location.IsSameAs(moved.source)
+			moved.info, moved.checksum = current.Entry.Info, current.Entry.Info.Checksum
+			return !isUnchanged
+		})
+	}
+	return release, err
 }

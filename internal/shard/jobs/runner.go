@@ -43,6 +43,8 @@ const (
 	jobSharedCompaction
 	jobAdoption
 	jobSlideRecords
+	jobSlideIndex
+	jobHistoryExpiry
 	jobKindCount
 )
 
@@ -81,7 +83,9 @@ var jobRules = [jobKindCount]struct {
 	jobSharedCompaction: {"shared compaction", 1, nil},
 	jobAdoption:         {"adoption", 1, nil},
 	// A child takes over the partitions and tombstones, and a step would write a purged name to the journal again.
-	jobSlideRecords: {"slide records", 1, []jobKind{jobSplit, jobPurge}},
+	jobHistoryExpiry: {"history expiry", 1, []jobKind{jobSplit}},
+	jobSlideIndex:    {"slide index", 1, []jobKind{jobSplit, jobPurge}},
+	jobSlideRecords:  {"slide records", 1, []jobKind{jobSplit, jobPurge}},
 }
 
 // task is the I/O that a job has planned.
@@ -229,11 +233,14 @@ func (r *runner) waitForEarlierJobs() error {
 }
 
 // openWrite returns a new WriteID, whose chunks are not orphans until closeWrite.
-func (r *runner) openWrite() chunkstore.WriteID {
+func (r *runner) openWrite() chunkstore.WriteID { return r.openFlaggedWrite(0) }
+
+// openFlaggedWrite is openWrite for an ID that has flags in its Sequence.
+func (r *runner) openFlaggedWrite(flags uint64) chunkstore.WriteID {
 	r.lock()
 	defer r.unlock()
 	r.locks.lastWriteSequence++
-	id := chunkstore.WriteID{Term: r.term.Number, Sequence: r.locks.lastWriteSequence}
+	id := chunkstore.WriteID{Term: r.term.Number, Sequence: r.locks.lastWriteSequence | flags}
 	r.locks.openWrites[id] = r.term.Maps.GetMap()
 	return id
 }

@@ -29,6 +29,12 @@ func (r *repairer) scheduleSalvage(holder *state.Segment, lostPositions []int) {
 	records := listRecords([]*state.Segment{holder})
 	var hasLostTile bool
 	r.runner.start(task{kind: jobRepair, segments: records, run: func() (err error) {
+		if id.IsListingTable() {
+			if err = r.salvageTable(records[0]); err != nil {
+				r.chunks.recordFailure(id)
+			}
+			return err
+		}
 		var tiles []*liveTile
 		tiles, hasLostTile, err = r.listIntactTiles(records[0], broken)
 		if err != nil || hasLostTile {

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -16,11 +17,13 @@ func findLiveMembers(index *tileindex.Reader, id chunkstore.SegmentID, members [
 	var live []*liveTile
 	var partialKeys []tile.RoutingKey
 	isPartialOffset := map[int]bool{}
+	// In key order, each block of a slide index is decoded once.
+	members = slices.SortedFunc(slices.Values(members), func(a, b segment.Tile) int { return cmp.Compare(a.Key, b.Key) })
 	for _, member := range members {
 		if member.IsKeyPartial {
 			partialKeys = append(partialKeys, member.Key)
 			isPartialOffset[member.Offset] = true
-		} else if entry, isFound := index.FindEntry(member.Key); isFound && entry.Location == (tileindex.Location{Segment: id, Offset: member.Offset}) {
+		} else if entry, isFound := index.FindEntry(member.Key); isFound && entry.Location.IsSameAs(tileindex.Location{Segment: id, Offset: member.Offset}) {
 			live = append(live, newLiveTile(member.Key, entry))
 		}
 	}

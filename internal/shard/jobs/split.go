@@ -88,16 +88,27 @@ type splitCopy struct {
 }
 
 // noteChanges records the records that applied entries have named. The caller holds the runner's lock.
-func (s *Splitter) noteChanges(records []tileindex.Record) {
+func (s *Splitter) noteChanges(applied *state.Applied) {
 	if s.copy == nil {
 		return
 	}
-	for index := range records {
-		if changed := &records[index]; s.copy.keys.Contains(changed.Key) {
-			s.copy.isOverrun = s.copy.isOverrun || len(s.copy.changedKeys) >= maxChangedKeys
-			if !s.copy.isOverrun {
-				s.copy.changedKeys[changed.Key] = struct{}{}
+	for index := range applied.Records {
+		s.copy.noteChange(applied.Records[index].Key)
+	}
+	for _, block := range applied.RemovedBlocks {
+		// After the handoff, the shard drops the blocks of its children.
+		if s.state.GetRangeState().Phase == state.PhaseActive {
+			for key := range block.VisitEntries {
+				s.copy.noteChange(key)
 			}
+		}
+	}
+}
+
+func (s *splitCopy) noteChange(key tile.RoutingKey) {
+	if s.keys.Contains(key) {
+		if s.isOverrun = s.isOverrun || len(s.changedKeys) >= maxChangedKeys; !s.isOverrun {
+			s.changedKeys[key] = struct{}{}
 		}
 	}
 }
@@ -118,12 +129,12 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	memberCount := clustermap.CountMembers(clusterMap.Nodes)
 	s.load.crowding = computeCrowding(len(clusterMap.Shards)+len(clusterMap.PendingShards), memberCount)
 	hotKeys := s.load.findSplitKeys(s.term.Now(), s.state.GetRange(), memberCount)
-	tileCount := s.state.GetTotals().TileCount
-	recordCount := tileCount + s.catalogSweeper.GetRecordCount()
+	tileWeight := getTileWeight(s.state.GetTotals())
+	weight := tileWeight + s.catalogSweeper.GetRecordCount()
 	if s.node.splits == nil || !s.runner.canStart(jobSplit) {
 		return
 	}
-	isOversize := float64(recordCount) > float64(s.node.splitTileCount)*s.load.crowding
+	isOversize := float64(weight) > float64(s.node.splitTileCount)*s.load.crowding
 	var work func() error
 	switch {
 	case s.CheckRange(clusterMap, s.state.GetRange()) != nil:
@@ -148,12 +159,12 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	case isOversize:
 		work = func() (err error) {
 			// An unfinished sweep has counted only the first catalog records.
-			if recordCount > tileCount {
-				if recordCount, err = s.countRecords(); err != nil {
+			if weight > tileWeight {
+				if weight, err = s.measureWeight(); err != nil {
 					return err
 				}
 			}
-			middleKey, err := s.FindMiddleKey(recordCount)
+			middleKey, err := s.FindMiddleKey(weight)
 			if err != nil {
 				return err
 			}
@@ -238,7 +249,10 @@ func (s *splitCopy) run() error {
 		return err
 	}
 	s.waitForSeals()
-	if err := s.runner.waitUntil(func() bool { return s.runner.countRunning(jobSlideRecords) == 0 }); err != nil {
+	if err := s.runner.waitUntil(func() bool { return s.runner.countRunning(jobSlideRecords, jobSlideIndex, jobHistoryExpiry) == 0 }); err != nil {
+		return err
+	}
+	if err := s.expandBoundaryBlocks(); err != nil {
 		return err
 	}
 	if err := s.visitChildren((*childCopy).copyRange); err != nil {
@@ -330,10 +344,13 @@ func (s *Splitter) WaitForHandoff() {
 }
 
 // visitKeySlices calls visit with the index's keys in a range, one bounded slice at a time.
-func visitKeySlices(term *leadership.Term, keys tile.Range, visit func(keys []tile.RoutingKey) error) error {
+func visitKeySlices(term *leadership.Term, keys tile.Range, includesIndexed bool, visit func(keys []tile.RoutingKey) error) error {
 	for {
 		var slice []tile.RoutingKey
 		err := term.Index.Read(keys, func(index *tileindex.Reader) {
+			if !includesIndexed {
+				index.IgnoreIndexedTiles()
+			}
 			for isValid := index.Seek(keys.Start); isValid && len(slice) < importSliceCount; isValid = index.Next() {
 				slice = append(slice, index.GetKey())
 			}
@@ -416,7 +433,10 @@ func (s *Splitter) finishSplit() error {
 
 // DropRecords removes the index records in keys, during the split attempt.
 func DropRecords(term *leadership.Term, keys tile.Range, attempt codec.SplitAttempt) error {
-	return visitKeySlices(term, keys, func(slice []tile.RoutingKey) error {
+	if err := dropBlocks(term, keys, attempt); err != nil {
+		return err
+	}
+	return visitKeySlices(term, keys, true, func(slice []tile.RoutingKey) error {
 		dropped := &state.ImportOperation{Attempt: attempt}
 		dropped.Records = make([]tileindex.ExportedRecord, len(slice))
 		for index, key := range slice {

@@ -30,8 +30,10 @@ type childCopy struct {
 	target   state.RangeState
 	sequence uint64
 	// sending is the import in flight, or nil. The next one is read meanwhile.
-	sending       *sequencer.PendingCall
-	sentSegments  map[chunkstore.SegmentID]struct{}
+	sending      *sequencer.PendingCall
+	sentSegments map[chunkstore.SegmentID]struct{}
+	// blockSegments is those of sentSegments that the next import brings.
+	blockSegments []state.SegmentRecord
 	references    []state.SegmentReference
 	historyCursor writehistory.ExportCursor
 }
@@ -44,7 +46,10 @@ func (s *childCopy) copyRange() error {
 	if err := s.term.Index.ExportTombstones(s.target.Keys, s.sendExport); err != nil {
 		return err
 	}
-	if err := visitKeySlices(s.term, s.target.Keys, s.copyKeys); err != nil {
+	if err := s.copyBlocks(); err != nil {
+		return err
+	}
+	if err := visitKeySlices(s.term, s.target.Keys, false, s.copyKeys); err != nil {
 		return err
 	}
 	if err := s.waitForImport(); err != nil {
@@ -133,9 +138,13 @@ func (s *childCopy) buildImport(exported tileindex.Export) (*state.ImportOperati
 	}
 	s.sequence++
 	imported := &state.ImportOperation{Attempt: s.parent.attempt, Sequence: s.sequence, Export: exported}
+	imported.Segments, s.blockSegments = s.blockSegments, nil
 	s.runner.lock()
 	defer s.runner.unlock()
 	for index, record := range records {
+		if record.Entry.IsIndexed() {
+			continue // The child has its block.
+		}
 		id := record.Entry.Location.Segment
 		var holder *state.Segment
 		_, isSent := s.sentSegments[id]

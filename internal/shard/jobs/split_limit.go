@@ -23,11 +23,15 @@ func (s *Splitter) limitChildren(starts []tile.RoutingKey) ([]tile.RoutingKey, e
 		return starts, nil
 	}
 	child, lastKeys := tile.Range{Start: starts[len(starts)/2], End: s.state.GetRange().End}, map[chunkstore.SegmentID]tile.RoutingKey{}
-	err := visitKeySlices(s.term, child, func(keys []tile.RoutingKey) error {
+	err := visitKeySlices(s.term, child, true, func(keys []tile.RoutingKey) error {
 		return s.term.Index.Read(child, func(index *tileindex.Reader) {
 			for _, key := range keys {
-				if location := tileindex.ReadRecord(index, key).Entry.Location; location.IsSealed() {
-					lastKeys[location.Segment] = key
+				entry := tileindex.ReadRecord(index, key).Entry
+				if entry.IsIndexed() {
+					lastKeys[entry.GetPage().Segment] = key
+				}
+				if entry.Location.IsSealed() {
+					lastKeys[entry.Location.Segment] = key
 				}
 			}
 		})

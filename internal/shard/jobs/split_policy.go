@@ -1,7 +1,6 @@
 package jobs
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -177,44 +176,4 @@ func findSeparator(low, high tile.RoutingKey) tile.RoutingKey {
 		}
 	}
 	return high
-}
-
-func (s *Splitter) countRecords() (count int64, err error) {
-	err = visitKeySlices(s.term, s.state.GetRange(), func(keys []tile.RoutingKey) error {
-		count += int64(len(keys))
-		return nil
-	})
-	return count, err
-}
-
-// errMiddleKeyFound ends the scan of FindMiddleKey.
-var errMiddleKeyFound = errors.New("middle key is found")
-
-// FindMiddleKey returns a boundary with 40 to 60% of the index below it: between localities if possible.
-func (s *Splitter) FindMiddleKey(tileCount int64) (tile.RoutingKey, error) {
-	var low, middle, locality tile.RoutingKey
-	var position int64
-	err := visitKeySlices(s.term, s.state.GetRange(), func(keys []tile.RoutingKey) error {
-		for _, key := range keys {
-			previous := locality
-			position, locality = position+1, key.GetLocality()
-			if position == tileCount/2 {
-				middle = key
-			}
-			if 5*position <= 2*tileCount {
-				low = key
-			} else if locality != previous {
-				middle = locality
-				return errMiddleKeyFound
-			}
-			if 5*position > 3*tileCount {
-				return errMiddleKeyFound
-			}
-		}
-		return nil
-	})
-	if errors.Is(err, errMiddleKeyFound) {
-		err = nil
-	}
-	return findSeparator(low, middle), err
 }

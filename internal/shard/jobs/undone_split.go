@@ -11,7 +11,6 @@ import (
 	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
-	"stripeseal/internal/storage/segment"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -82,7 +81,7 @@ func (j *Set) copyFromShard(finder checkpoint.Finder, shard clustermap.ShardID, 
 		if chunks, err = inventory.ReadChunks(ids[0]); err != nil {
 			return err
 		}
-		_, members := segment.RebuildLayout(ids[0], chunks)
+		_, members := rebuildSegment(ids[0], chunks)
 		for index := range members {
 			if match := candidates.takeMatch(&members[index], tileindex.AllKeys); match != nil {
 				match.data, matches = members[index].Data, append(matches, match)

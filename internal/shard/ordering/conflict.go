@@ -45,6 +45,9 @@ func (o *Orderer) resolveConflict(write *Write) (outcome protocol.Outcome, isRes
 	if outcome = state.CheckCondition(&write.Mutations[0], &current); exceedsModificationLimit(&current, refused) {
 		outcome = protocol.OutcomeConditionFailed
 	}
+	if current.Entry.IsIndexed() && (outcome == protocol.OutcomeUnavailable || refused.ModificationLimit != 0) {
+		return outcome, false // The next attempt expands the tile.
+	}
 	// An unchanged put succeeds, so it needs a log entry that stops earlier, abandoned deletes.
 	return outcome, err == nil && outcome != protocol.OutcomeOK && outcome != protocol.OutcomeUnchanged && refused.AgreesWith(o.term.Sequencer.GetLegalHolds())
 }

@@ -44,7 +44,7 @@ func (o *Orderer) correctSignatureAge(arrived *sequencer.WritePrecondition) {
 // waitForHistory returns once the write history has the accepted writes that the fence does not guard against.
 func (o *Orderer) waitForHistory(write *Write) {
 	o.term.Sequencer.WaitForWrites(func(earlier *sequencer.WritePrecondition) bool {
-		return len(write.Keys) > 1 || slices.Contains(earlier.Keys, write.Keys[0])
+		return len(write.Keys) > 1 || len(earlier.DeletedBlocks) > 0 || slices.Contains(earlier.Keys, write.Keys[0])
 	})
 }
 

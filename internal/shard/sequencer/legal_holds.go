@@ -23,7 +23,7 @@ func (p *Sequencer) GetLegalHolds() *clustermap.LegalHolds { return p.EnforceLeg
 // AgreesWith reports whether holds has the same of the write's keys as those that it was checked against.
 // A change of other holds thus repeats no seal.
 func (g *WritePrecondition) AgreesWith(holds *clustermap.LegalHolds) bool {
-	return g.LegalHolds == holds || !slices.ContainsFunc(g.Keys, func(routingKey tile.RoutingKey) bool {
+	return g.LegalHolds == holds || len(g.DeletedBlocks) == 0 && !slices.ContainsFunc(g.Keys, func(routingKey tile.RoutingKey) bool {
 		bucket, key := routingKey.Split()
 		return (g.LegalHolds.Find(bucket, key) == nil) != (holds.Find(bucket, key) == nil)
 	})

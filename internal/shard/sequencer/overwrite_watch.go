@@ -45,6 +45,9 @@ func (p *Sequencer) notifyWatches(finished *Submission) {
 			continue
 		}
 		index := slices.Index(finished.Precondition.Keys, watch.refused.Keys[0])
+		if write.GetReplaced(index).IsIndexed && state.NeedsDetails(watch.mutation) {
+			continue
+		}
 		var replaced tileindex.Record
 		replaced.Exists, replaced.Entry.Info.MD5 = write.GetReplaced(index).Exists, write.GetReplaced(index).MD5
 		outcome := state.CheckCondition(watch.mutation, &replaced)

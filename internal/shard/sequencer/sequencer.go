@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -61,6 +62,8 @@ type WritePrecondition struct {
 	protocol.WriteTrailer
 	// DeletedPrefix is empty, unless the write is a slice of a prefix delete.
 	DeletedPrefix tile.RoutingKey
+	// DeletedBlocks is that of the state.WriteOperation.
+	DeletedBlocks []tile.RoutingKey
 	// IsLocalityBatch marks a slice of a prefix delete that has many localities, and so no DeletedPrefix.
 	IsLocalityBatch bool
 	// PutLocalities is the localities of the write's puts.
@@ -230,6 +233,11 @@ func (p *Sequencer) accept(submitted *Submission) (accepted *Submission, needsRo
 		for _, key := range precondition.Keys {
 			p.changes.add(xxh3.HashString(string(key)), change, position, now)
 		}
+		if len(precondition.DeletedBlocks) > 0 {
+			locality := precondition.DeletedBlocks[0].GetLocality()
+			p.floors.add(xxh3.HashString(string(locality)), precondition.Sequence, position, now)
+			p.maxFloor = precondition.Sequence
+		}
 		p.pending[precondition.ID] = submitted
 		p.stagedPutCount.Add(int64(len(submitted.Payload)))
 	}
@@ -268,7 +276,7 @@ func (p *Sequencer) checkPrecondition(precondition *WritePrecondition) (*Submiss
 		}
 		precondition.LastChangeSequence = max(precondition.LastChangeSequence, last.sequence)
 	}
-	return nil, p.checkRange(precondition.Keys)
+	return nil, cmp.Or(p.checkRange(precondition.Keys), p.checkRange(precondition.DeletedBlocks))
 }
 
 // listUnfinished returns the accepted submissions that have no result yet.

@@ -15,6 +15,7 @@ import (
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/transport/protocol"
 )
 
 // Applied is the effects of one call to Apply.
@@ -26,6 +27,10 @@ type Applied struct {
 	Records []tileindex.Record
 	// Slides is the slide records that the entries have changed. They are valid until the next Apply.
 	Slides []*tileindex.Slide
+	// RemovedBlocks is the blocks whose tiles were removed without Records.
+	RemovedBlocks []*tileindex.LoadedBlock
+	// HasShrunkStore means that kv.Store.ReclaimDeleted should follow.
+	HasShrunkStore bool
 	// ReleasedPayloads is the indexes of the payloads that have no live tile left.
 	ReleasedPayloads []uint64
 	// ShrunkLocalities has the locality of each run of deleted tiles.
@@ -46,6 +51,8 @@ type applyContext struct {
 	applied Applied
 	update  *tileindex.Update
 
+	// startPosition is that of the last command before the entries.
+	startPosition protocol.Fence
 	// operationPosition and hasLevel3 describe the current operation.
 	operationPosition tileindex.Position
 	hasLevel3         bool
@@ -97,7 +104,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 	batch = m.checkpoints.beginBatch(batch, entries[0].Index, entries[len(entries)-1].Index)
 	c := applyContext{Machine: m, update: update, batch: batch, now: m.scheduler.Now(), applied: Applied{Commands: commands, Results: results, Records: records}}
 	m.mutex.Lock()
-	position := m.totals.position
+	c.startPosition = m.totals.position
 	m.usage.addRecords(records, -1)
 	for index, entry := range entries {
 		results[index] = c.applyEntry(entry, commands[index])
@@ -111,7 +118,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 	c.checkInvariants()
 	c.applied.LayoutChanges = m.segments.countChanges(batch, m.totals.AppliedIndex, c.hasLevel3)
 	c.updateIsolation()
-	c.storeResults(commands, results, position)
+	c.storeResults(commands, results, c.startPosition)
 	c.history.Store(batch, commands[len(commands)-1].HasLevel3())
 	c.storeReclaimTimes()
 	c.storeUsage()
@@ -176,6 +183,9 @@ func (c *applyContext) stageTile(key tile.RoutingKey, offset int) tileindex.Loca
 func (c *applyContext) updateLiveTotals(entry *tileindex.Entry, sign int) {
 	size := sign * entry.Info.Size
 	c.checkpoints.noteTile(entry, sign)
+	if sign < 0 && entry.IsIndexed() {
+		blockEffects{c}.removeTile(entry)
+	}
 	c.totals.TileCount += int64(sign)
 	c.totals.LiveBytes += int64(size)
 	switch {
@@ -195,17 +205,22 @@ func (c *applyContext) updateLiveTotals(entry *tileindex.Entry, sign int) {
 			c.changedPayloads = append(c.changedPayloads, payload)
 		}
 	case entry.Location.IsSealed():
-		holder := c.getSegment(entry.Location.Segment)
-		if sign < 0 {
-			holder.LastDeleteAt = c.now
-			if !compaction.IsDue(holder.AttributedBytes, holder.LiveBytes) {
-				holder.DueAt = max(holder.DueAt, c.reclaimTimes.lastWriteAt)
-			}
-		}
-		holder.LiveBytes += size
-		c.applied.HasDeadSegment = c.applied.HasDeadSegment || holder.LiveBytes == 0
-		c.markChanged(holder)
+		c.updateSegment(entry.Location.Segment, size)
 	}
+}
+
+// updateSegment adds size, which may be negative, to the live bytes of a segment.
+func (c *applyContext) updateSegment(id chunkstore.SegmentID, size int) {
+	holder := c.getSegment(id)
+	if size < 0 {
+		holder.LastDeleteAt = c.now
+		if !compaction.IsDue(holder.AttributedBytes, holder.LiveBytes) {
+			holder.DueAt = max(holder.DueAt, c.reclaimTimes.lastWriteAt)
+		}
+	}
+	holder.LiveBytes += size
+	c.applied.HasDeadSegment = c.applied.HasDeadSegment || holder.LiveBytes == 0
+	c.markChanged(holder)
 }
 
 func (c *applyContext) getSegmentKey(kind byte, id chunkstore.SegmentID) []byte {

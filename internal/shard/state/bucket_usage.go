@@ -45,6 +45,23 @@ type bucketCounter struct {
 
 // addEntry adds (sign 1) or subtracts (sign -1) one tile.
 func (t *usageTable) addEntry(key tile.RoutingKey, entry *tileindex.Entry, sign int64) {
+	added := BucketUsage{TileCount: sign, Bytes: sign * int64(entry.Info.GetObjectSize())}
+	if entry.Location.IsStaged() {
+		added.StagedBytes = sign * int64(entry.Info.Size)
+	}
+	t.addUsage(key, added)
+}
+
+func (t *usageTable) subtractBlock(block *tileindex.LoadedBlock) {
+	// The cursor of a complete table is empty.
+	if t.isComplete || t.cursor != "" {
+		totals := block.SumTiles(tile.Range{End: t.cursor})
+		t.addUsage(block.LastKey, BucketUsage{TileCount: -totals.TileCount, Bytes: -totals.Bytes})
+	}
+}
+
+// addUsage adds to the bucket of key.
+func (t *usageTable) addUsage(key tile.RoutingKey, added BucketUsage) {
 	bucket, _ := key.Split()
 	if tile.IsInternalBucket(bucket) {
 		return
@@ -54,12 +71,10 @@ func (t *usageTable) addEntry(key tile.RoutingKey, entry *tileindex.Entry, sign 
 		counter = &bucketCounter{name: strings.Clone(bucket)}
 		t.buckets[counter.name] = counter
 	}
-	t.objectCount += sign
-	counter.TileCount += sign
-	counter.Bytes += sign * int64(entry.Info.GetObjectSize())
-	if entry.Location.IsStaged() {
-		counter.StagedBytes += sign * int64(entry.Info.Size)
-	}
+	t.objectCount += added.TileCount
+	counter.TileCount += added.TileCount
+	counter.Bytes += added.Bytes
+	counter.StagedBytes += added.StagedBytes
 	if !counter.isChanged {
 		counter.isChanged = true
 		t.changed = append(t.changed, counter)

@@ -136,6 +136,7 @@ func (c *applyContext) noteOperation(applied Operation) {
 			}
 		}
 	case *CatalogOperation, *RemoveSegmentsOperation, *ReplaceChunksOperation, *MoveChunksOperation, *MapVersionOperation, *PrefixDeleteOperation, *CheckpointOperation:
+	case *ExpireHistoryOperation:
 	case *SlideOperation:
 	default:
 		isUrgent = true

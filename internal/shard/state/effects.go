@@ -22,6 +22,7 @@ type WriteResult struct {
 }
 
 func (o *WriteOperation) loadRecords(records *tileindex.Update) {
+	requestBlocks(records, o.DeletedBlocks)
 	o.Records = make([]*tileindex.Record, len(o.Mutations))
 	for index := range o.Mutations {
 		records.Request(tile.NewRoutingKey(o.Bucket, o.Mutations[index].Key), &o.Records[index], o.IsInsert)
@@ -38,12 +39,13 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 		c.update.NoteEmptyShard(stamp)
 	}
 	result := WriteResult{ModifiedAt: o.ModifiedAt, SliceEnd: o.SliceEnd}
+	result.DeletedCount = blockEffects{c}.deleteBlocks(o.DeletedBlocks, stamp)
 	stagedOffset := 0
 	for index := range o.Mutations {
 		mutation, target := &o.Mutations[index], o.Records[index]
 		var stored tileindex.Location
 		if placed := o.GetPlacement(index); placed.SegmentNumber > 0 {
-			stored = tileindex.Location{Segment: o.Segments[placed.SegmentNumber-1].Layout.ID, Offset: placed.Offset}
+			stored = tileindex.Location{Segment: o.Segments[placed.SegmentNumber-1].Layout.ID, Offset: placed.Offset, Trailer: placed.Trailer}
 		} else if mutation.Kind == protocol.MutationPut && mutation.Info.Size > 0 {
 			stored = c.stageTile(target.Key, stagedOffset)
 			stagedOffset += mutation.Info.Size
@@ -57,12 +59,16 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 		}
 		switch mutation.Kind {
 		case protocol.MutationPut:
+			if stored.Trailer.State == tileindex.TrailerComplete && mutation.Info.ModifiedAt != mutation.GetModifiedAt(o.ModifiedAt) {
+				markTrailerStale(c, &stored)
+			}
 			mutation.Info.ModifiedAt = mutation.GetModifiedAt(o.ModifiedAt)
 			c.putTile(target, tileindex.Entry{Location: stored, Info: mutation.Info})
 			c.update.NoteChange(target, stamp, true)
 		case protocol.MutationSetAttributes:
 			target.Entry.Info.Attributes = tile.ReplaceAttributes(target.Entry.Info.Attributes, mutation.Info.Attributes)
 			target.Entry.Info.ModifiedAt, target.IsChanged = o.ModifiedAt, true
+			markTrailerStale(c, &target.Entry.Location)
 			c.update.NoteChange(target, stamp, false)
 			if target.Entry.Location.IsStaged() {
 				c.payloads[target.Entry.Location.PayloadIndex].entries = nil
@@ -81,6 +87,8 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 // CheckCondition returns the outcome that mutation has on target.
 func CheckCondition(mutation *protocol.Mutation, target *tileindex.Record) protocol.Outcome {
 	switch {
+	case target.Exists && target.Entry.IsIndexed() && NeedsDetails(mutation):
+		return protocol.OutcomeUnavailable
 	case !target.Exists && (mutation.Condition == protocol.ConditionMD5 || mutation.Kind == protocol.MutationSetAttributes):
 		return protocol.OutcomeNotFound
 	case target.Exists && mutation.Condition == protocol.ConditionAbsent,
@@ -145,12 +153,15 @@ func (o *RelocateOperation) apply(c *applyContext) WriteResult {
 	var newlySealedBytes, newlySealedAuditBytes int64
 	for index, moved := range o.Moves {
 		target := o.records[index]
-		destination := tileindex.Location{Segment: o.Target, Offset: moved.Offset}
+		destination := tileindex.Location{Segment: o.Target, Offset: moved.Offset, Trailer: moved.Trailer}
 		if !destination.IsSealed() {
 			destination = c.stageTile(target.Key, moved.Offset)
 		}
-		if !target.Exists || target.Entry.Location != moved.Source {
+		if !target.Exists || !target.Entry.Location.IsSameAs(moved.Source) || target.Entry.IsIndexed() {
 			continue
+		}
+		if moved.Trailer.IsUsable() && moved.TrailerHash != moved.Trailer.HashFields(&target.Entry.Info) {
+			markTrailerStale(c, &destination)
 		}
 		c.updateLiveTotals(&target.Entry, -1)
 		target.Entry.Location, target.IsRelocated = destination, true

@@ -33,6 +33,9 @@ func (i Inspector) findHeldChange(stored *tileindex.Reader, unapplied []replicat
 		if !isWrite {
 			return false
 		}
+		if len(write.DeletedBlocks) > 0 {
+			isChanged = i.LegalHolds.FindOverlap(write.DeletedBlocks[0].GetLocality().Split()) != nil
+		}
 		for _, mutation := range write.Mutations {
 			if i.LegalHolds.Find(write.Bucket, mutation.Key) != nil {
 				key := tile.NewRoutingKey(write.Bucket, mutation.Key)

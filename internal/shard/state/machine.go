@@ -33,6 +33,7 @@ type Totals struct {
 	results        resultLog
 	// MinMapVersion is the latest map version with which a bucket was fenced.
 	MinMapVersion uint64
+	Indexed       IndexTotals
 
 	// The fields below are not stored.
 	AppliedIndex uint64
@@ -51,7 +52,7 @@ func (t *Totals) append(buffer []byte) []byte {
 	for _, counter := range [...]int64{t.LogicalWritten, t.LogicalSealed, t.TileCount, t.LiveBytes} {
 		buffer = wire.AppendUvarint(buffer, counter)
 	}
-	return wire.AppendUvarint(t.results.append(t.Ledger.Append(buffer)), t.MinMapVersion)
+	return t.Indexed.append(wire.AppendUvarint(t.results.append(t.Ledger.Append(buffer)), t.MinMapVersion))
 }
 
 func (t *Totals) read(reader *wire.Reader) {
@@ -67,6 +68,9 @@ func (t *Totals) read(reader *wire.Reader) {
 	}
 	if reader.Len() > 0 {
 		t.MinMapVersion = reader.Uvarint()
+	}
+	if reader.Len() > 0 {
+		t.Indexed = readIndexTotals(reader)
 	}
 }
 

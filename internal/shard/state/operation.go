@@ -47,6 +47,7 @@ type Placement struct {
 	// SegmentNumber counts from 1 in WriteOperation.segments.
 	SegmentNumber int
 	Offset        int
+	Trailer       tileindex.Trailer
 }
 
 // WriteOperation is one client request. Its payload is the contents of its staged puts, in order.
@@ -67,6 +68,8 @@ type WriteOperation struct {
 	Origin    writehistory.Origin
 	// SliceEnd is empty, unless the write is a slice of a prefix delete. It becomes part of the result.
 	SliceEnd []byte
+	// DeletedBlocks has the last keys of blocks of one slide, all of whose tiles are deleted. It needs feature level 3.
+	DeletedBlocks []tile.RoutingKey
 	// IsDetached means that nothing refers to the request's body once the write is submitted.
 	IsDetached bool
 
@@ -77,8 +80,9 @@ type WriteOperation struct {
 
 // ReplacedTile is what a condition can see of the tile that a mutation has replaced.
 type ReplacedTile struct {
-	Exists bool
-	MD5    [md5.Size]byte
+	// MD5 is unknown if IsIndexed.
+	Exists, IsIndexed bool
+	MD5               [md5.Size]byte
 }
 
 // noteReplaced precedes the effects of the write.
@@ -88,7 +92,7 @@ func (o *WriteOperation) noteReplaced() {
 			o.replaced = make([]ReplacedTile, len(o.Records))
 		}
 		if target.Exists {
-			o.replaced[index] = ReplacedTile{Exists: true, MD5: target.Entry.Info.MD5}
+			o.replaced[index] = ReplacedTile{Exists: true, IsIndexed: target.Entry.IsIndexed(), MD5: target.Entry.Info.MD5}
 		}
 	}
 }
@@ -111,6 +115,9 @@ func (o *WriteOperation) GetPlacement(index int) Placement {
 
 // Append implements Operation.
 func (o *WriteOperation) Append(buffer []byte) []byte {
+	if len(o.DeletedBlocks) > 0 {
+		buffer = codec.AppendRoutingKeys(append(buffer, slideDeleteKind), o.DeletedBlocks)
+	}
 	kind := byte(writeKind)
 	switch {
 	case o.HasOrigin && o.IsInsert:
@@ -127,7 +134,8 @@ func (o *WriteOperation) Append(buffer []byte) []byte {
 	for index := range o.Mutations {
 		buffer, previousKey = o.Mutations[index].AppendHeader(buffer, previousKey), o.Mutations[index].Key
 		if len(o.Segments) > 0 {
-			buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, o.Placements[index].SegmentNumber), o.Placements[index].Offset)
+			placed := o.Placements[index]
+			buffer = tileindex.AppendOffset(wire.AppendUvarint(buffer, placed.SegmentNumber), placed.Offset, placed.Trailer)
 		}
 	}
 	if o.HasOrigin {
@@ -147,7 +155,9 @@ func readWriteOperation(reader *wire.Reader, kind byte) *WriteOperation {
 		o.Mutations[index].ReadHeader(reader, previousKey)
 		previousKey = o.Mutations[index].Key
 		if len(o.Segments) > 0 {
-			o.Placements = append(o.Placements, Placement{SegmentNumber: reader.Int(len(o.Segments)), Offset: int(reader.Uvarint())})
+			placed := Placement{SegmentNumber: reader.Int(len(o.Segments))}
+			placed.Offset, placed.Trailer = tileindex.ReadOffset(reader)
+			o.Placements = append(o.Placements, placed)
 		}
 	}
 	if kind == writeWithOriginKind || kind == insertWithOriginKind {
@@ -162,6 +172,9 @@ type Move struct {
 	Source tileindex.Location
 	// Offset is in the target segment, or in the operation's payload.
 	Offset int
+	// TrailerHash is the HashFields of Trailer for the tile as it was written.
+	Trailer     tileindex.Trailer
+	TrailerHash uint32
 }
 
 // RelocateOperation moves tiles into the target segment, or into its own payload if target is zero.
@@ -182,7 +195,10 @@ func (o *RelocateOperation) Append(buffer []byte) []byte {
 	var previousKey tile.RoutingKey
 	for _, moved := range o.Moves {
 		buffer, previousKey = wire.AppendKey(buffer, previousKey, moved.Key), moved.Key
-		buffer = wire.AppendUvarint(moved.Source.Append(buffer), moved.Offset)
+		buffer = tileindex.AppendOffset(moved.Source.Append(buffer), moved.Offset, moved.Trailer)
+		if moved.Trailer.IsUsable() {
+			buffer = wire.AppendUint32(buffer, moved.TrailerHash)
+		}
 	}
 	return buffer
 }
@@ -193,7 +209,11 @@ func readRelocateOperation(reader *wire.Reader) *RelocateOperation {
 	previousKey := ""
 	o.Moves = codec.ReadSlice(reader, func(reader *wire.Reader) Move {
 		previousKey = reader.Key(previousKey)
-		return Move{Key: tile.RoutingKey(previousKey), Source: tileindex.ReadLocation(reader), Offset: int(reader.Uvarint())}
+		moved := Move{Key: tile.RoutingKey(previousKey), Source: tileindex.ReadLocation(reader)}
+		if moved.Offset, moved.Trailer = tileindex.ReadOffset(reader); moved.Trailer.IsUsable() {
+			moved.TrailerHash = reader.Uint32()
+		}
+		return moved
 	})
 	return o
 }

@@ -4,6 +4,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/segment"
 )
@@ -36,6 +37,12 @@ const (
 	versionedImportKind  = 91
 	writeWithOriginKind  = 80
 	insertWithOriginKind = 81
+	indexKind            = 100
+	expandKind           = 101
+	movePagesKind        = 102
+	dropBlocksKind       = 103
+	expireHistoryKind    = 105
+	slideDeleteKind      = 104
 	inheritHistoryKind   = 82
 )
 
@@ -46,6 +53,18 @@ func ReadOperation(reader *wire.Reader) Operation {
 		return readWriteOperation(reader, kind)
 	case inheritHistoryKind:
 		return readInheritHistoryOperation(reader)
+	case indexKind:
+		return readIndexOperation(reader)
+	case expandKind:
+		return &ExpandOperation{Export: tileindex.ReadExport(reader, false)}
+	case movePagesKind:
+		return readMovePagesOperation(reader)
+	case dropBlocksKind:
+		return readDropBlocksOperation(reader)
+	case expireHistoryKind:
+		return &ExpireHistoryOperation{Before: int64(reader.Uvarint()), Time: int64(reader.Uvarint())}
+	case slideDeleteKind:
+		return readSlideDeleteOperation(reader)
 	case relocateKind:
 		return readRelocateOperation(reader)
 	case replaceChunksKind:

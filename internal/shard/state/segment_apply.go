@@ -89,6 +89,9 @@ func (c *applyContext) removeSegment(removed *Segment) {
 	c.segments.isolation.removeSegment(removed.SegmentRecord)
 	c.batch.Delete(c.getSegmentKey(codec.SegmentRecordKind, removed.Layout.ID))
 	c.batch.Delete(c.getSegmentKey(codec.SegmentUsageRecordKind, removed.Layout.ID))
+	if removed.Layout.TrailerBytes > 0 {
+		c.batch.Delete(c.getSegmentKey(codec.StaleTrailerRecordKind, removed.Layout.ID))
+	}
 }
 
 // loadAllSegments returns all segments, oldest first.

@@ -127,9 +127,12 @@ func (d *deadRecordChecker) isDead(stored tileindex.StoredRecord) bool {
 		return stored.DescribesDeadTile(d.index, d.target.Matches)
 	} else if stored.IsSlideRecord() {
 		return stored.HasDeadName(d.index, d.target.HasName)
+	} else if stored.IsBlockRecord() {
+		return d.target.HasName(stored.GetBlockLocality()) && d.isOutdated(stored)
 	}
 	switch stored.Key[0] {
-	case codec.TotalsRecordKind, codec.SegmentUsageRecordKind, codec.RangeStateRecordKind, codec.ReclaimTimeRecordKind:
+	case codec.TotalsRecordKind, codec.SegmentUsageRecordKind, codec.RangeStateRecordKind, codec.ReclaimTimeRecordKind,
+		codec.StaleTrailerRecordKind:
 		return false
 	case codec.SegmentRecordKind:
 		if stored.Value == nil {
@@ -145,6 +148,10 @@ func (d *deadRecordChecker) isDead(stored tileindex.StoredRecord) bool {
 	}) {
 		return false
 	}
+	return d.isOutdated(stored)
+}
+
+func (d *deadRecordChecker) isOutdated(stored tileindex.StoredRecord) bool {
 	current := d.finder.findValue(stored.Key)
 	return current == nil || stored.Value != nil && !bytes.Equal(current, stored.Value)
 }

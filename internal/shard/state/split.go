@@ -183,7 +183,8 @@ type ImportOperation struct {
 	// Contents is the payload: one part for each staged tile. It is sent after the operation.
 	Contents [][]byte
 
-	targets []*tileindex.Record
+	targets      []*tileindex.Record
+	blockTargets [][]*tileindex.Record
 }
 
 // Append implements Operation.
@@ -213,6 +214,9 @@ func (o *ImportOperation) Decode(reader *wire.Reader) {
 }
 
 func (o *ImportOperation) loadRecords(records *tileindex.Update) {
+	for _, block := range o.Blocks {
+		o.blockTargets = append(o.blockTargets, records.GetBlocks().RequestTiles(block))
+	}
 	o.targets = make([]*tileindex.Record, len(o.Records))
 	for index := range o.Records {
 		records.Request(o.Records[index].Key, &o.targets[index], false)
@@ -238,6 +242,9 @@ func (o *ImportOperation) apply(c *applyContext) WriteResult {
 		c.markChanged(referenced)
 	}
 	c.update.ImportSlides(&o.Export, c.totals.TileCount == 0)
+	for index, block := range o.Blocks {
+		blockEffects{c}.importBlock(block, o.blockTargets[index])
+	}
 	stagedOffset := 0
 	for index, record := range o.Records {
 		target := o.targets[index]

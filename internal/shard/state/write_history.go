@@ -86,6 +86,9 @@ func (c *applyContext) addWriteToHistory(applied *WriteOperation, outcomes []pro
 		keepsEntry := isUnchanged || isDelete && !applied.GetReplaced(index).Exists
 		c.keyResults = append(c.keyResults, writehistory.NewKeyResult(applied.Records[index].Key, outcome, keepsEntry))
 	}
+	if len(applied.DeletedBlocks) > 0 {
+		log, c.keyResults = writehistory.TombstoneLog, append(c.keyResults, writehistory.NewSlideResult(applied.DeletedBlocks[0]))
+	}
 	if len(c.keyResults) > 0 {
 		c.history.Add(log, &write, c.keyResults)
 	}

@@ -17,13 +17,23 @@ func (x Index) WithCaches(table *EntryTable) Index {
 	return x
 }
 
-// commit commits batch, whose changes of the index must all be in records. A follower has a nil receiver.
-func (c *caches) commit(records []Record, batch kv.Batch) error {
+// commit commits batch, whose changes of the index are all in records, unless changesUnnamedKeys. Those others add
+// no key. A follower has a nil receiver.
+func (c *caches) commit(records []Record, changesUnnamedKeys bool, batch kv.Batch) error {
 	if c == nil {
 		return batch.Commit()
 	}
 	c.gaps.beginCommit(records)
-	err := c.entries.commitChange(records, batch.Commit)
+	var err error
+	if changesUnnamedKeys {
+		err = c.entries.commitChange(nil, func() error {
+			c.entries.removeAll()
+			return batch.Commit()
+		})
+		c.prefetched.removeAll()
+	} else {
+		err = c.entries.commitChange(records, batch.Commit)
+	}
 	c.gaps.endCommit()
 	c.prefetched.removeChanged(records)
 	c.filters.addRecords(records)

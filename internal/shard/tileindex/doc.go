@@ -6,6 +6,9 @@
 //   - Commit: an Update changes entries. Only the state machine makes one.
 //   - Export and import: a split sends ExportedRecords, and a checkpoint has StoredRecords.
 //
+// The entries of idle slides are replaced by the blocks of a slide index (block.go). Such an entry IsIndexed, and
+// package details completes it from the capacity disks.
+//
 // It also owns the slide records, which sum up the entries of each slide. An Update keeps them current through the
 // SlideTable, and Index.ReadSlides reads them.
 package tileindex

@@ -17,6 +17,7 @@ type Location struct {
 	PayloadIndex uint64
 	Segment      chunkstore.SegmentID
 	Offset       int
+	Trailer      Trailer
 }
 
 const (
@@ -31,6 +32,12 @@ func (l Location) IsStaged() bool { return l.PayloadIndex != 0 }
 // IsSealed reports whether the content is in a segment.
 func (l Location) IsSealed() bool { return l.Segment.Term != 0 }
 
+// IsSameAs ignores the trailers, whose state can change while a tile stays where it is.
+func (l Location) IsSameAs(other Location) bool {
+	other.Trailer = l.Trailer
+	return l == other
+}
+
 // Append appends the stored encoding.
 func (l Location) Append(buffer []byte) []byte {
 	switch {
@@ -41,7 +48,7 @@ func (l Location) Append(buffer []byte) []byte {
 	default:
 		return append(buffer, locationNone)
 	}
-	return wire.AppendUvarint(buffer, l.Offset)
+	return AppendOffset(buffer, l.Offset, l.Trailer)
 }
 
 // ReadLocation reads what Location.Append wrote.
@@ -55,7 +62,7 @@ func ReadLocation(reader *wire.Reader) Location {
 	default:
 		return result
 	}
-	result.Offset = int(reader.Uvarint())
+	result.Offset, result.Trailer = ReadOffset(reader)
 	return result
 }
 
@@ -63,6 +70,9 @@ func ReadLocation(reader *wire.Reader) Location {
 type Entry struct {
 	Location Location
 	Info     tile.Info
+	// block is nil unless the tile is indexed.
+	block   *Block
+	ordinal int
 }
 
 // IsLost reports that the content was lost together with a quorum of the shard.
@@ -78,7 +88,7 @@ func (e *Entry) computeChecksum() uint32 {
 	var buffer [128]byte
 	fixed := Entry{Location: e.Location, Info: e.Info}
 	fixed.Info.Attributes = nil
-	return uint32(xxh3.HashSeed(e.Info.Attributes, xxh3.Hash(fixed.append(buffer[:0]))))
+	return uint32(xxh3.HashSeed(e.Info.Attributes, xxh3.Hash(fixed.append(buffer[:0]))+uint64(e.ordinal)))
 }
 
 // decodeEntry returns an entry that does not alias value.

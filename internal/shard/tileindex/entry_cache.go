@@ -3,6 +3,7 @@ package tileindex
 import (
 	"bytes"
 	"math/bits"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -95,7 +96,7 @@ func (s *entrySet) chooseVictim() int {
 // change adds nothing. The entries of other leaders and terms never match.
 type entryCache struct {
 	table   *EntryTable
-	ownerID uint64
+	ownerID atomic.Uint64
 
 	// mutex is held for reading while entries are added, and for writing while a change begins.
 	mutex sync.RWMutex
@@ -105,13 +106,18 @@ type entryCache struct {
 
 // newCache returns an empty view for one term.
 func (t *EntryTable) newCache() *entryCache {
-	return &entryCache{table: t, ownerID: t.lastOwnerID.Add(1)}
+	cache := &entryCache{table: t}
+	cache.removeAll()
+	return cache
 }
+
+// removeAll gives the view an ID that no cached entry has.
+func (c *entryCache) removeAll() { c.ownerID.Store(c.table.lastOwnerID.Add(1)) }
 
 // findEntry returns nil if key is not cached, or if its entry is damaged. The result must not be modified.
 func (c *entryCache) findEntry(key tile.RoutingKey) *Entry {
 	set, tag := c.table.getSet(key)
-	way, cached := set.findWay(tag, c.ownerID, key)
+	way, cached := set.findWay(tag, c.ownerID.Load(), key)
 	if cached == nil {
 		return nil
 	}
@@ -144,11 +150,15 @@ func (c *entryCache) storeEntry(added *cachedEntry) {
 	if len(added.Key)+len(added.Entry.Info.Attributes) > maxEntryVariableSize {
 		return
 	}
-	added.ownerID, added.checksum = c.ownerID, added.Entry.computeChecksum()
+	if added.Entry.IsIndexed() {
+		// The key may alias all keys of its block.
+		added.Key = tile.RoutingKey(strings.Clone(string(added.Key)))
+	}
+	added.ownerID, added.checksum = c.ownerID.Load(), added.Entry.computeChecksum()
 	set, tag := c.table.getSet(added.Key)
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if _, cached := set.findWay(tag, c.ownerID, added.Key); cached == nil {
+	if _, cached := set.findWay(tag, c.ownerID.Load(), added.Key); cached == nil {
 		way := set.chooseVictim()
 		set.entries[way].Store(added)
 		set.tags[way].Store(tag)
@@ -158,7 +168,7 @@ func (c *entryCache) storeEntry(added *cachedEntry) {
 // removeEntry reports whether key was cached. Only storeEntry could add it concurrently.
 func (c *entryCache) removeEntry(key tile.RoutingKey) (wasCached bool) {
 	set, tag := c.table.getSet(key)
-	way, cached := set.findWay(tag, c.ownerID, key)
+	way, cached := set.findWay(tag, c.ownerID.Load(), key)
 	return cached != nil && set.entries[way].CompareAndSwap(cached, nil)
 }
 

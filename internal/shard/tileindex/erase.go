@@ -1,18 +1,33 @@
 package tileindex
 
 import (
+	"bytes"
+	"slices"
+
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/storage/kv"
 )
 
-// GetErasePattern returns the pattern of the entries and catalog records in shard id that keys selects. keys is
-// from tile.NewRoutingPrefixSet.
+// GetErasePattern returns the pattern of the entries, catalog records and blocks in shard id that keys selects. keys
+// is from tile.NewRoutingPrefixSet.
 func GetErasePattern(id clustermap.ShardID, keys tile.PrefixSet) *kv.KeyPattern {
 	groupLength := codec.RecordKeyPrefixLength + len(tile.NewRoutingKey("", "").GetHashPrefix())
+	blocks := &kv.KeyPattern{Span: getBlockSpan(id), GroupLength: groupLength, Prefixes: keys}
+	// Any block of the locality in which a prefix ends may have selected keys.
+	for _, prefix := range keys {
+		bucket, key := (tile.NewRoutingKey("", "").GetHashPrefix() + tile.RoutingKey(prefix)).Split()
+		hash := tile.NewRoutingKey(bucket, key).GetHashPrefix()
+		for _, kind := range [...]byte{codec.BlockRecordKind, codec.BlockBodyRecordKind} {
+			blocks.Groups = append(blocks.Groups, getBlockKey(id, kind, hash))
+		}
+	}
+	slices.SortFunc(blocks.Groups, bytes.Compare)
+	blocks.Groups = slices.CompactFunc(blocks.Groups, bytes.Equal)
 	return &kv.KeyPattern{
 		Span: getIndexSpan(id, AllKeys), GroupLength: groupLength, Prefixes: keys, Excluded: getHistorySpan(id),
+		Following: blocks,
 	}
 }
 

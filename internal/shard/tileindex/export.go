@@ -20,12 +20,14 @@ type ExportedRecord struct {
 // Export is a slice of a shard's index.
 type Export struct {
 	Records []ExportedRecord
+	// Blocks precedes all Records of its keys in a split.
+	Blocks []*LoadedBlock
 	// slides is nil unless the slide records are known.
 	slides *exportedSlides
 }
 
-// exportVersion starts the encoding of an Export that IsVersioned.
-const exportVersion = 1
+// One of these starts the encoding of an Export that IsVersioned.
+const exportVersion, blockExportVersion = 1, 2
 
 // IsVersioned reports that the export has the encoding of feature level 3. The earlier one has no version.
 func (e *Export) IsVersioned() bool { return e.slides != nil }
@@ -37,7 +39,7 @@ type ExportLimits struct {
 	SegmentCount int
 }
 
-// Export returns the current records of as many of keys as fit limits.
+// Export returns the current records of as many of keys as fit limits. Those of indexed tiles cannot be encoded.
 func (x Index) Export(keys []tile.RoutingKey, limits ExportLimits) (exported Export, err error) {
 	size, segments := 0, map[chunkstore.SegmentID]struct{}{}
 	err = x.Read(AllKeys, func(index *Reader) {
@@ -61,9 +63,31 @@ func (x Index) Export(keys []tile.RoutingKey, limits ExportLimits) (exported Exp
 	return exported, err
 }
 
+// ExportBlocks returns the first blocks that overlap keys, until they have tileCount tiles.
+func (x Index) ExportBlocks(keys tile.Range, tileCount int) (exported Export, err error) {
+	err = x.Read(keys, func(index *Reader) {
+		for block := range index.VisitBlocks {
+			exported.Blocks = append(exported.Blocks, index.LoadBlock(block.LastKey))
+			exported.Records = append(exported.Records, ExportedRecord{Key: block.LastKey})
+			if tileCount -= block.TileCount; tileCount <= 0 {
+				return
+			}
+		}
+	})
+	if err == nil {
+		err = x.addSlides(&exported)
+	}
+	if exported.Records = nil; err == nil && len(exported.Blocks) > 0 && !exported.IsVersioned() {
+		err = ErrSlidesUnknown
+	}
+	return exported, err
+}
+
 // Append appends the encoding of the export.
 func (e *Export) Append(buffer []byte) []byte {
-	if e.IsVersioned() {
+	if len(e.Blocks) > 0 {
+		buffer = codec.AppendSlice(e.slides.append(append(buffer, blockExportVersion)), e.Blocks)
+	} else if e.IsVersioned() {
 		buffer = e.slides.append(append(buffer, exportVersion))
 	}
 	buffer = wire.AppendUvarint(buffer, len(e.Records))
@@ -82,14 +106,17 @@ func (e *Export) Append(buffer []byte) []byte {
 // ReadExport reads what Export.Append wrote.
 func ReadExport(reader *wire.Reader, isVersioned bool) Export {
 	var slides *exportedSlides
+	var blocks []*LoadedBlock
 	if isVersioned {
-		if reader.Byte() != exportVersion {
+		version := reader.Byte()
+		if slides = readExportedSlides(reader); version == blockExportVersion {
+			blocks = codec.ReadSlice(reader, ReadLoadedBlock)
+		} else if version != exportVersion {
 			reader.Fail()
 		}
-		slides = readExportedSlides(reader)
 	}
 	var previous tile.RoutingKey
-	return Export{slides: slides, Records: codec.ReadSlice(reader, func(reader *wire.Reader) ExportedRecord {
+	return Export{slides: slides, Blocks: blocks, Records: codec.ReadSlice(reader, func(reader *wire.Reader) ExportedRecord {
 		previous = tile.RoutingKey(reader.Key(string(previous)))
 		record := ExportedRecord{Key: previous, Exists: reader.Bool()}
 		if record.Exists && record.Key.IsCatalog() {

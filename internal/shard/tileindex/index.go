@@ -19,6 +19,11 @@ type Reader struct {
 	iterator kv.Iterator
 	key      []byte
 	err      error
+	keys     tile.Range
+	blocks   blockCursor
+	// hasRecord means that iterator is at a record. The reader is there too, unless isInBlock.
+	hasRecord, isInBlock bool
+	ignoresIndexedTiles  bool
 }
 
 // Index is the index of one shard. The methods that say so are only for a leader: they need WithCaches.
@@ -44,13 +49,24 @@ func ReadStore(store kv.Reader, id clustermap.ShardID, keys tile.Range, read fun
 	if err != nil {
 		return err
 	}
-	index := newReader(id, iterator)
+	index := newReader(id, iterator, keys)
 	read(index)
-	return errors.Join(index.err, iterator.Close())
+	return errors.Join(index.close(), iterator.Close())
 }
 
-func newReader(id clustermap.ShardID, iterator kv.Iterator) *Reader {
-	return &Reader{id: id, iterator: iterator, key: codec.GetRecordKey(id, codec.IndexRecordKind)}
+func newReader(id clustermap.ShardID, iterator kv.Iterator, keys tile.Range) *Reader {
+	return &Reader{
+		id: id, iterator: iterator, key: codec.GetRecordKey(id, codec.IndexRecordKind), keys: keys,
+		blocks: blockCursor{blockStore: blockStore{id: id, source: iterator}},
+	}
+}
+
+// close leaves the iterator of newReader open.
+func (r *Reader) close() error { return errors.Join(r.err, r.blocks.close()) }
+
+func (r *Reader) setRange(keys tile.Range) {
+	r.keys = keys
+	r.iterator.SetSpan(getIndexSpan(r.id, keys))
 }
 
 // findValue returns a value that is valid until the reader's next call.
@@ -62,6 +78,9 @@ func (r *Reader) findValue(key tile.RoutingKey) ([]byte, bool) {
 // HasKey reports whether a tile or a catalog record exists.
 func (r *Reader) HasKey(key tile.RoutingKey) bool {
 	_, isFound := r.findValue(key)
+	if !isFound {
+		_, isFound = r.blocks.findEntry(key)
+	}
 	return isFound
 }
 
@@ -69,7 +88,7 @@ func (r *Reader) HasKey(key tile.RoutingKey) bool {
 func (r *Reader) FindEntry(key tile.RoutingKey) (Entry, bool) {
 	value, isFound := r.findValue(key)
 	if !isFound {
-		return Entry{}, false
+		return r.blocks.findEntry(key)
 	}
 	return r.decodeEntry(value), true
 }
@@ -85,19 +104,46 @@ func (r *Reader) decodeEntry(value []byte) Entry {
 // Seek moves to the first key that is not below key, and reports whether there is one.
 func (r *Reader) Seek(key tile.RoutingKey) bool {
 	r.key = append(r.key[:codec.RecordKeyPrefixLength], key...)
-	return r.iterator.SeekGE(r.key)
+	r.hasRecord, r.blocks.next = r.iterator.SeekGE(r.key), max(key, r.keys.Start)
+	return r.choosePosition()
+}
+
+// choosePosition moves to the next indexed tile if that precedes the next record.
+func (r *Reader) choosePosition() bool {
+	r.isInBlock = !r.ignoresIndexedTiles && r.blocks.advance(func(key tile.RoutingKey) bool {
+		if r.hasRecord {
+			return string(key) < string(r.iterator.Key()[codec.RecordKeyPrefixLength:])
+		}
+		return r.keys.Contains(key)
+	})
+	return r.isInBlock || r.hasRecord
 }
 
 // GetKey returns the key at the reader's position.
 func (r *Reader) GetKey() tile.RoutingKey {
+	if r.isInBlock {
+		return r.blocks.next
+	}
 	return tile.RoutingKey(r.iterator.Key()[codec.RecordKeyPrefixLength:])
 }
 
 // Next moves to the following key, and reports whether there is one.
-func (r *Reader) Next() bool { return r.iterator.Next() }
+func (r *Reader) Next() bool {
+	if r.isInBlock {
+		r.blocks.skipTile()
+	} else {
+		r.hasRecord = r.iterator.Next()
+	}
+	return r.choosePosition()
+}
 
 // GetEntry returns the entry at the reader's position.
-func (r *Reader) GetEntry() Entry { return r.decodeEntry(r.iterator.Value()) }
+func (r *Reader) GetEntry() Entry {
+	if r.isInBlock {
+		return r.blocks.getEntry()
+	}
+	return r.decodeEntry(r.iterator.Value())
+}
 
 // GetLocalityRange returns the range of the keys in locality.
 func GetLocalityRange(locality tile.RoutingKey) tile.Range {
@@ -109,7 +155,7 @@ func GetLocalityRange(locality tile.RoutingKey) tile.Range {
 func (x Index) IsolateLocalities(localities []tile.RoutingKey, isLarge bool) {
 	var spans []kv.Span
 	if isLarge {
-		spans = append(spans, getIndexSpan(x.id, AllKeys), getHistorySpan(x.id))
+		spans = append(spans, getIndexSpan(x.id, AllKeys), getHistorySpan(x.id), getBlockSpan(x.id))
 	}
 	for _, locality := range localities {
 		spans = append(spans, getIndexSpan(x.id, GetLocalityRange(locality)))

@@ -109,3 +109,10 @@ func (p *prefetchedRecords) removeChanged(records []Record) {
 		}
 	}
 }
+
+// removeAll is removeChanged for a commit that may have changed any key.
+func (p *prefetchedRecords) removeAll() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.slots = nil
+}

@@ -13,7 +13,7 @@ import (
 type Record struct {
 	Key    tile.RoutingKey
 	Exists bool
-	// IsRelocated is a change of the location alone, and IsChanged any other.
+	// IsRelocated is a change of the location or of the form alone, and IsChanged any other.
 	IsRelocated bool
 	IsChanged   bool
 	// IsInserted means that the record did not exist before the group, without a lookup.
@@ -38,6 +38,8 @@ func ReadRecord(index *Reader, key tile.RoutingKey) Record {
 		if err := loaded.decodeValue(value); err != nil {
 			index.err = err
 		}
+	} else {
+		loaded.Entry, loaded.Exists = index.blocks.findEntry(key)
 	}
 	return loaded
 }

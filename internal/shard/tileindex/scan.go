@@ -35,7 +35,7 @@ func (x Index) List(rangeCount int, list func(Scanner) error) error {
 type sharedScanner struct{ reader *Reader }
 
 func (s sharedScanner) Scan(keys tile.Range, read func(reader *Reader)) error {
-	s.reader.iterator.SetSpan(getIndexSpan(s.reader.id, keys))
+	s.reader.setRange(keys)
 	if s.reader.Seek(keys.Start) {
 		read(s.reader)
 	}

@@ -62,7 +62,7 @@ func (r *Record) getTotals() TileTotals {
 	}
 	info := &r.Entry.Info
 	size := int64(info.GetObjectSize())
-	return TileTotals{TileCount: 1, Bytes: size, OldestAt: info.ModifiedAt, NewestAt: info.ModifiedAt}
+	return TileTotals{TileCount: 1, Bytes: size, OldestAt: r.Entry.GetOldestAt(), NewestAt: info.ModifiedAt}
 }
 
 func (t *TileTotals) add(added TileTotals) {

@@ -147,7 +147,8 @@ func (t *SlideTable) scanTiles(keys tile.Range, visit func(countedTile) bool) {
 			case hasOverlay && (storedKey == "" || overlay[0].Key <= storedKey):
 				next, overlay = countedTile{overlay[0].Key, overlay[0].counted}, overlay[1:]
 			case storedKey != "":
-				next = countedTile{storedKey, stored.getTotals()}
+				entry := stored.GetEntry()
+				next = countedTile{storedKey, (&Record{Exists: !t.isRemoved(&entry), Entry: entry}).getTotals()}
 			default:
 				return
 			}

@@ -66,8 +66,8 @@ func (x Index) planSlidePurge(
 
 // isDeadName requires a reader of AllKeys.
 func (r *Reader) isDeadName(name tile.RoutingKey) bool {
-	r.iterator.SetSpan(getIndexSpan(r.id, GetLocalityRange(name)))
-	defer r.iterator.SetSpan(getIndexSpan(r.id, AllKeys))
+	r.setRange(GetLocalityRange(name))
+	defer r.setRange(AllKeys)
 	return !r.Seek(name)
 }
 

@@ -72,9 +72,9 @@ func (r *SlideReader) GetSlide(locality tile.RoutingKey) (slide *Slide, hasRecor
 func (r *SlideReader) ReadEntries(keys tile.Range, read func(entries *Reader)) {
 	store := r.store
 	store.iterator.SetSpan(getIndexSpan(store.id, keys))
-	entries := newReader(store.id, store.iterator)
+	entries := newReader(store.id, store.iterator, keys)
 	read(entries)
-	store.err = cmp.Or(store.err, entries.err)
+	store.err = cmp.Or(store.err, entries.close())
 	store.iterator.SetSpan(getSlideSpan(store.id))
 }
 

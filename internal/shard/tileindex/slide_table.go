@@ -31,8 +31,10 @@ type SlideTable struct {
 	store       *slideStore
 	changed     []*Slide
 	removedKeys [][]byte
-	isCleared   bool
-	err         error
+	// removedBlocks has their last keys.
+	removedBlocks []tile.RoutingKey
+	isCleared     bool
+	err           error
 	// key and value are buffers.
 	key, value []byte
 
@@ -146,6 +148,7 @@ func (t *SlideTable) clear() {
 // begin starts an update of records.
 func (t *SlideTable) begin(records []Record) {
 	t.records, t.changed = records, slices.Delete(t.changed, 0, len(t.changed))
+	t.removedBlocks = nil
 	if len(t.cached) > maxCachedSlideCount {
 		t.cached, t.cachedCount = map[tile.RoutingKey]*Slide{}, 0
 	}

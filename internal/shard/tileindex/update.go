@@ -19,6 +19,8 @@ type Update struct {
 	records  []Record
 	slides   *SlideTable
 	events   []slideEvent
+	// blocks is nil unless the update needs a block.
+	blocks *BlockUpdate
 }
 
 type recordRequest struct {
@@ -49,7 +51,7 @@ type StagedSource func(payloadIndex uint64) *StagedEntries
 
 // Load returns the requested records in key order. keys is the shard's range.
 func (u *Update) Load(keys tile.Range, findStaged StagedSource) ([]Record, error) {
-	if len(u.requests) == 0 {
+	if len(u.requests) == 0 && u.blocks == nil {
 		return nil, nil
 	}
 	slices.SortFunc(u.requests, func(a, b recordRequest) int {
@@ -65,10 +67,16 @@ func (u *Update) Load(keys tile.Range, findStaged StagedSource) ([]Record, error
 			u.records = append(u.records, u.loadRecord(index, keys, findStaged, rest[:count]))
 			loaded := &u.records[len(u.records)-1]
 			loaded.counted = loaded.getTotals()
+			if loaded.Entry.IsIndexed() {
+				u.GetBlocks().addRecordBlock(index, loaded.Entry.block.LastKey)
+			}
 			for _, request := range rest[:count] {
 				*request.target = loaded
 			}
 			rest = rest[count:]
+		}
+		if u.blocks != nil {
+			u.blocks.loadRequested(index)
 		}
 	})
 	return u.records, err
@@ -99,6 +107,9 @@ func (u *Update) loadRecord(index *Reader, keys tile.Range, findStaged StagedSou
 // Write adds the changes to batch. It returns the changed slides, which are valid until the next update.
 func (u *Update) Write(batch kv.Batch) ([]*Slide, error) {
 	u.writeRecords(batch)
+	if u.blocks != nil {
+		u.blocks.write(batch)
+	}
 	u.slides.begin(u.records)
 	for index := range u.events {
 		u.slides.applyEvent(&u.events[index])
@@ -116,7 +127,7 @@ func (u *Update) writeRecords(batch kv.Batch) {
 			continue
 		}
 		key = append(key[:codec.RecordKeyPrefixLength], stored.Key...)
-		if stored.Exists {
+		if stored.Exists && !stored.Entry.IsIndexed() {
 			value = stored.appendValue(value[:0])
 			batch.Set(key, value)
 		} else {
@@ -126,4 +137,6 @@ func (u *Update) writeRecords(batch kv.Batch) {
 }
 
 // Commit commits the batch that was passed to Write.
-func (u *Update) Commit(batch kv.Batch) error { return u.index.caches.commit(u.records, batch) }
+func (u *Update) Commit(batch kv.Batch) error {
+	return u.index.caches.commit(u.records, u.blocks != nil && u.blocks.changesUnnamedKeys, batch)
+}

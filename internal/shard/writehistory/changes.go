@@ -60,6 +60,7 @@ func (h *History) FindChanges(query *Query) []Change {
 	search := changeSearch{history: h, query: query, lastPutTime: -1}
 	for index, key := range query.Keys {
 		search.addKey(index, hashKey(key))
+		search.addChanges(TombstoneLog, NewSlideResult(key).keyHash)
 	}
 	summarized := h.summary.putTimes.findLastPosition(search.lastPutTime)
 	summarized = getLaterPosition(summarized, search.summarized)

@@ -74,7 +74,7 @@ func (g *generation) countWrite(write *Write, results []KeyResult) {
 // isFull reports whether a write with the given ModifiedAt starts the next generation.
 func (g *generation) isFull(modifiedAt int64, limits Limits) bool {
 	isOld := modifiedAt-g.firstModifiedAt >= generationDuration.Milliseconds() && g.keyCount >= minKeyCounts[g.id.log]
-	return isOld || g.writeCount >= limits.getGenerationWriteCount() || g.keyCount >= maxGenerationKeyCount
+	return isOld || g.isSummarized || g.writeCount >= limits.getGenerationWriteCount() || g.keyCount >= maxGenerationKeyCount
 }
 
 // visitWrites decodes encoded, which follows the write previous. The arguments of visit are valid until it returns.

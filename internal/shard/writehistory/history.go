@@ -133,7 +133,7 @@ func (h *History) trimLog(log Log, now int64) {
 		}
 	}
 	for oldest := generations[0]; oldest.isSummarized; oldest = generations[0] {
-		if len(generations) <= maxGenerationCount && now-oldest.last.ModifiedAt < RetryWindow.Milliseconds() {
+		if len(generations) <= maxGenerationCount && !oldest.isBeyondRetryWindow(now) {
 			break
 		}
 		if len(oldest.fingerprints) > 0 {

@@ -138,6 +138,11 @@ func NewKeyResult(key tile.RoutingKey, outcome protocol.Outcome, keepsEntry bool
 	return KeyResult{hashKey(key), outcome, keepsEntry}
 }
 
+// NewSlideResult describes the delete of all tiles of the slide of key.
+func NewSlideResult(key tile.RoutingKey) KeyResult {
+	return NewKeyResult(key.GetHashPrefix(), protocol.OutcomeOK, false)
+}
+
 // isChange reports whether the mutation has succeeded, so that an earlier call must not replace it.
 func (r KeyResult) isChange() bool {
 	return r.outcome == protocol.OutcomeOK || r.outcome == protocol.OutcomeUnchanged

@@ -16,6 +16,10 @@ type KeyPattern struct {
 	Prefixes tile.PrefixSet `cbor:"3,keyasint"`
 	// Excluded, unless it has no Start, is a later span of which no key is selected.
 	Excluded Span `cbor:"4,keyasint"`
+	// Groups is sorted. All of their keys are selected.
+	Groups [][]byte `cbor:"5,keyasint,omitempty"`
+	// Following, unless nil, is the pattern of a span after these two.
+	Following *KeyPattern `cbor:"6,keyasint,omitempty"`
 }
 
 // matchKey returns the group of key if key is selected, or is the start of a selected key that reaches beyond its
@@ -25,7 +29,8 @@ func (p *KeyPattern) matchKey(key []byte) (group string, next []byte) {
 		return "", nil
 	}
 	group, rest := string(key[:p.GroupLength]), string(key[p.GroupLength:])
-	if p.Prefixes.Overlaps(rest) {
+	_, isWholeGroup := slices.BinarySearchFunc(p.Groups, key[:p.GroupLength], bytes.Compare)
+	if isWholeGroup || p.Prefixes.Overlaps(rest) {
 		return group, p.getGroupSpan(group).End
 	}
 	if index, _ := slices.BinarySearch(p.Prefixes, rest); index < len(p.Prefixes) {

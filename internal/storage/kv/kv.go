@@ -5,7 +5,7 @@
 // The first byte of a key selects its owner: 'r' replication, 'c' control, 's' a data shard, 'b' the node's
 // write budget. Byte 0 is reserved for this package.
 //
-// Only Flush, Compact and a Loader block in the sense of package sched; the other methods may be called
+// Only Flush, Compact, ReclaimDeleted and a Loader block in the sense of package sched; the other methods may be called
 // with a mutex held. Any error means that the store is corrupt or that its device has failed.
 package kv
 
@@ -33,6 +33,8 @@ type Iterator interface {
 	Find(key []byte) (value []byte, isFound bool)
 	// SetSpan replaces the span, and unsets the position. That is cheaper than a new iterator, and keeps the state.
 	SetSpan(span Span)
+	// Clone returns an unpositioned iterator over span in the same state. It is closed first.
+	Clone(span Span) Iterator
 	SeekGE(key []byte) bool
 	Next() bool
 	Key() []byte
@@ -81,6 +83,8 @@ type Store interface {
 	// Compact rewrites span so that no file holds its deleted keys or values. pattern, unless nil, covers inner
 	// parts of span, where that holds only for the keys that it selects.
 	Compact(span Span, pattern *KeyPattern) error
+	// ReclaimDeleted rewrites the files of which a large part is deleted.
+	ReclaimDeleted() error
 	// IsolateSpans replaces the spans inside within whose keys should share no file with other keys.
 	// It affects only the bytes written, and is forgotten at a restart.
 	IsolateSpans(within Span, spans []Span)

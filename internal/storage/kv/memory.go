@@ -233,6 +233,12 @@ func (i *memoryIterator) SetSpan(span Span) {
 	i.moveTo(nil)
 }
 
+func (i *memoryIterator) Clone(span Span) Iterator {
+	cloned := &memoryIterator{root: i.root}
+	cloned.SetSpan(span)
+	return cloned
+}
+
 func (i *memoryIterator) SeekGE(key []byte) bool {
 	if bytes.Compare(key, i.span.Start) < 0 {
 		key = i.span.Start
@@ -255,3 +261,6 @@ func (i *memoryIterator) Close() error {
 
 // GetTableSize implements Store. Nothing is compacted.
 func (s *memoryStore) GetTableSize() int64 { return 0 }
+
+// ReclaimDeleted implements Store.
+func (s *memoryStore) ReclaimDeleted() error { return nil }

@@ -33,6 +33,16 @@ func (i *pebbleIterator) SetSpan(span Span) {
 	i.copySpan(span)
 }
 
+func (i *pebbleIterator) Clone(span Span) Iterator {
+	// Pebble fails only for a closed iterator.
+	iterator, _ := i.iterator.Clone(pebble.CloneOptions{
+		IterOptions: &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End},
+	})
+	cloned := &pebbleIterator{store: i.store, iterator: iterator}
+	cloned.copySpan(span)
+	return cloned
+}
+
 // pebbleIterator keeps the first error, because Pebble clears it at each seek.
 type pebbleIterator struct {
 	store    *Pebble

@@ -47,7 +47,11 @@ func (p *Pebble) narrowSpan(span Span, pattern *KeyPattern) ([]Span, error) {
 		spans = append(spans, Span{Start: rest.Start, End: pattern.Excluded.Start})
 		rest.Start = pattern.Excluded.End
 	}
-	return p.joinSpans(append(spans, rest))
+	following, err := p.narrowSpan(rest, pattern.Following)
+	if err != nil {
+		return nil, err
+	}
+	return p.joinSpans(append(spans, following...))
 }
 
 // joinSpans joins the sorted spans that share a table of the last level, so that it is rewritten once.

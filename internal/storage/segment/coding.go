@@ -39,15 +39,16 @@ func NewLayout(id chunkstore.SegmentID, g Geometry, tiles []Tile) (*Layout, erro
 	layout := &Layout{ID: id, Geometry: g, Chunks: make([]Chunk, g.GetWidth())}
 	for index := range tiles {
 		entry := &tiles[index]
-		if entry.Size != len(entry.Data) || entry.Size > tile.MaxSize || len(entry.Key) > maxRoutingKeyLength {
+		if entry.Size != len(entry.Data)+len(entry.Trailer) || entry.Size > tile.MaxSize || len(entry.Key) > maxRoutingKeyLength {
 			return nil, fmt.Errorf("tile %d is invalid: Size %d, %d bytes of Data, %d bytes of Key",
 				index, entry.Size, len(entry.Data), len(entry.Key))
 		}
-		entry.Offset = layout.TileBytes
-		layout.TileBytes += entry.Size
+		entry.Offset = layout.GetDirectoryOffset()
+		layout.TileBytes += len(entry.Data)
+		layout.TrailerBytes += len(entry.Trailer)
 	}
 	contentSize := GetContentSize(tiles)
-	layout.DirectorySize = contentSize - layout.TileBytes
+	layout.DirectorySize = contentSize - layout.GetDirectoryOffset()
 	layout.ChunkDataSize = g.getChunkDataSize(contentSize)
 	if layout.ChunkDataSize > maxChunkDataSize {
 		return nil, fmt.Errorf("chunk data size %d exceeds the limit of %d", layout.ChunkDataSize, maxChunkDataSize)
@@ -66,11 +67,11 @@ func (l *Layout) Encode(tiles []Tile, parityBuffer []byte) ([][][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	content := partReader{parts: make([][]byte, 0, len(tiles)+2)}
+	content := partReader{parts: make([][]byte, 0, 2*len(tiles)+2)}
 	for index := range tiles {
-		content.parts = append(content.parts, tiles[index].Data)
+		content.parts = append(content.parts, tiles[index].Data, tiles[index].Trailer)
 	}
-	directoryAndPadding := make([]byte, l.DataCount*l.ChunkDataSize-l.TileBytes)
+	directoryAndPadding := make([]byte, l.DataCount*l.ChunkDataSize-l.GetDirectoryOffset())
 	appendDirectory(directoryAndPadding[:0], tiles)
 	content.parts = append(content.parts, directoryAndPadding, parityBuffer)
 

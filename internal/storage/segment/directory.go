@@ -120,7 +120,7 @@ func (l *Layout) ParseDirectory(directory []byte) ([]Tile, error) {
 		tiles[index] = Tile{Key: tile.RoutingKey(previous), IsKeyPartial: isKeyPartial, Size: size, Offset: offset}
 		offset += size
 	}
-	if reader.Err() != nil || reader.Len() != 0 || offset != l.TileBytes {
+	if reader.Err() != nil || reader.Len() != 0 || offset != l.GetDirectoryOffset() {
 		return nil, ErrCorruptDirectory
 	}
 	return tiles, nil

@@ -3,7 +3,7 @@
 //
 // The concatenated data chunks of a segment hold:
 //
-//	tiles      unpadded, from offset 0, in storage order
+//	tiles      unpadded, from offset 0, in storage order, each with its trailer if it has one
 //	directory  version byte, varint tile count, one entry for each tile, CRC32C of all these
 //	padding    zeros
 //
@@ -18,6 +18,7 @@
 // An encoded Layout is a version byte (1), the segment ID, the varints DataCount, ParityCount,
 // ChunkDataSize, TileBytes and DirectorySize, and for each chunk a varint of twice its node ID,
 // its 4-byte checksum and, if 1 was added to that varint, a WriteID other than the segment's.
+// Version 2 has the varint TrailerBytes after its version.
 package segment
 
 import (
@@ -30,9 +31,11 @@ import (
 )
 
 const (
-	layoutVersion    = 1
-	maxWidth         = 64
-	maxChunkDataSize = 64 << 20
+	layoutVersion = 1
+	// trailerLayoutVersion is that of a layout with TrailerBytes. It needs feature level 3.
+	trailerLayoutVersion = 2
+	maxWidth             = 64
+	maxChunkDataSize     = 64 << 20
 )
 
 // Geometry is the number of data and parity chunks of a stripe.
@@ -61,6 +64,8 @@ type Layout struct {
 	ChunkDataSize int
 	// TileBytes is the total size of the tiles, which start at offset 0 and are not padded.
 	TileBytes int
+	// TrailerBytes is the total size of the trailers, each of which follows its tile.
+	TrailerBytes int
 	// DirectorySize is the size of the directory, which follows the tiles.
 	DirectorySize int
 	// Chunks is indexed by position: data chunks, then parity chunks.
@@ -72,6 +77,9 @@ func (l *Layout) GetChunkID(position int) chunkstore.ChunkID {
 	return chunkstore.ChunkID{Segment: l.ID, Position: uint8(position), Write: l.Chunks[position].Write}
 }
 
+// GetDirectoryOffset returns the size of the tiles and their trailers.
+func (l *Layout) GetDirectoryOffset() int { return l.TileBytes + l.TrailerBytes }
+
 // GetStoredBytes returns the bytes that the segment takes on capacity disks.
 func (l *Layout) GetStoredBytes() int {
 	return l.GetWidth() * (l.ChunkDataSize + chunkstore.HeaderSize)
@@ -79,7 +87,12 @@ func (l *Layout) GetStoredBytes() int {
 
 // Append appends the encoding of the Layout.
 func (l *Layout) Append(buffer []byte) []byte {
-	buffer = l.ID.Append(append(buffer, layoutVersion))
+	if l.TrailerBytes == 0 {
+		buffer = append(buffer, layoutVersion)
+	} else {
+		buffer = wire.AppendUvarint(append(buffer, trailerLayoutVersion), l.TrailerBytes)
+	}
+	buffer = l.ID.Append(buffer)
 	for _, value := range [...]int{l.DataCount, l.ParityCount, l.ChunkDataSize, l.TileBytes, l.DirectorySize} {
 		buffer = wire.AppendUvarint(buffer, value)
 	}
@@ -99,8 +112,12 @@ func (l *Layout) Append(buffer []byte) []byte {
 // ReadLayout reads what Layout.Append wrote. If the input is invalid or has another version, it
 // calls reader.Fail and returns an empty Layout. It never returns nil.
 func ReadLayout(reader *wire.Reader) *Layout {
-	version := reader.Byte()
+	version, trailerBytes := reader.Byte(), 0
+	if version == trailerLayoutVersion {
+		version, trailerBytes = layoutVersion, reader.Int(maxWidth*maxChunkDataSize)
+	}
 	layout := &Layout{
+		TrailerBytes:  trailerBytes,
 		ID:            chunkstore.ReadSegmentID(reader),
 		Geometry:      Geometry{DataCount: reader.Int(maxWidth), ParityCount: reader.Int(maxWidth)},
 		ChunkDataSize: reader.Int(maxChunkDataSize),
@@ -117,7 +134,7 @@ func ReadLayout(reader *wire.Reader) *Layout {
 		layout.Chunks[position] = chunk
 	}
 	if reader.Err() != nil || version != layoutVersion || !layout.isValid() || layout.ChunkDataSize == 0 ||
-		layout.TileBytes+layout.DirectorySize > layout.DataCount*layout.ChunkDataSize {
+		layout.GetDirectoryOffset()+layout.DirectorySize > layout.DataCount*layout.ChunkDataSize {
 		reader.Fail()
 		return &Layout{}
 	}
@@ -129,10 +146,11 @@ type Tile struct {
 	Key tile.RoutingKey
 	// IsKeyPartial means that Key is only a prefix of the tile's routing key.
 	IsKeyPartial bool
-	Size         int
-	Offset       int
+	// Size includes the trailer, so a directory does not tell where that starts.
+	Size   int
+	Offset int
 	// Index lets the caller of PackStripe identify the tiles that it returns.
 	Index int
-	// Data is set only while the segment is built.
-	Data []byte
+	// Data and Trailer are set only while the segment is built.
+	Data, Trailer []byte
 }

@@ -250,7 +250,7 @@ func (c *cache) addSealed(layout *segment.Layout, chunks [][][]byte) {
 		return
 	}
 	var added extentList
-	splitByChunk(layout, span{0, layout.TileBytes}, func(part span) {
+	splitByChunk(layout, span{0, layout.GetDirectoryOffset()}, func(part span) {
 		e := &extent{span: part, segmentID: layout.ID, createdAt: missTime{clock: -runAge.clock}, runStart: part.start}
 		e.data = bytes.Join(chunks[len(added)], nil)[:part.getLength()]
 		e.done.Set()

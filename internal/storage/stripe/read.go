@@ -114,7 +114,7 @@ func (s *store) ReadMisses(reader Reader, reads []TileRead) {
 func (s *store) ReadBackground(reads []TileRead, cause device.Cause) {
 	var pending []pendingTile
 	for index := range reads {
-		if reads[index].resetResult() {
+		if reads[index].Layout != nil && reads[index].resetResult() {
 			pending = append(pending, pendingTile{TileRead: &reads[index]})
 		}
 	}
@@ -126,7 +126,7 @@ func (s *store) ReadBackground(reads []TileRead, cause device.Cause) {
 }
 
 func (s *store) ReadDirectory(layout *segment.Layout, cause device.Cause) ([]segment.Tile, error) {
-	reads := []TileRead{{Layout: layout, Offset: layout.TileBytes, Size: layout.DirectorySize, Checksum: segment.DirectoryChecksum}}
+	reads := []TileRead{{Layout: layout, Offset: layout.GetDirectoryOffset(), Size: layout.DirectorySize, Checksum: segment.DirectoryChecksum}}
 	if s.ReadBackground(reads, cause); reads[0].Err != nil {
 		return nil, reads[0].Err
 	}

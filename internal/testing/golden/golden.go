@@ -18,6 +18,16 @@ const addVariable = "STRIPESEAL_ADD_GOLDEN"
 // Check fails the test unless testdata/golden/NAME.hex holds encoded, and returns the bytes of that file.
 func Check(t testing.TB, name string, encoded []byte) []byte {
 	t.Helper()
+	expected := Read(t, name, encoded)
+	if !bytes.Equal(encoded, expected) {
+		t.Errorf("the encoding of %s has changed; a new format needs a new version, feature level and golden file\ngot      %x\nexpected %x", name, encoded, expected)
+	}
+	return expected
+}
+
+// Read is Check without the comparison, for a format that has several encodings of one value.
+func Read(t testing.TB, name string, encoded []byte) []byte {
+	t.Helper()
 	path := filepath.Join("testdata", "golden", name+".hex")
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) && os.Getenv(addVariable) != "" {
@@ -30,9 +40,6 @@ func Check(t testing.TB, name string, encoded []byte) []byte {
 	expected, err := hex.DecodeString(strings.TrimSpace(string(text)))
 	if err != nil {
 		t.Fatalf("%s: %v", path, err)
-	}
-	if !bytes.Equal(encoded, expected) {
-		t.Errorf("the encoding of %s has changed; a new format needs a new version, feature level and golden file\ngot      %x\nexpected %x", name, encoded, expected)
 	}
 	return expected
 }

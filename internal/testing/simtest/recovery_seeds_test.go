@@ -320,7 +320,9 @@ func TestRandomRecoveries(t *testing.T) {
 		}
 		splitTileCount := choose[int64](random, 100, 250)
 		r := &randomRecovery{random: random, versions: map[string][]tileVersion{}}
+		slideIndex := drawSlideIndexOptions(&options)
 		options.Configure = func(config *node.Config) {
+			config.SlideIndex = slideIndex
 			config.SplitTileCount, config.Transport = splitTileCount, partRejector{config.Transport, &r.areCheckpointsFailing}
 		}
 		runSeedSubtest(t, seed, func(t *testing.T) {

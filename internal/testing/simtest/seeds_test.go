@@ -43,6 +43,7 @@ var expectedEvents = []string{
 	"finalized an upgrade", "refused a finalization", "writes are accepted again",
 	"checked survivable failures: 1", "checked survivable failures: 2", "checked a drained node", "checked an approval of check-stop",
 	"swapped two addresses", "cancelled a drain after a split", "demoted a node: slow",
+	"wrote chunks for index", "copied blocks of a slide index", "deleting blocks of a slide index", "moved the pages of a listing table",
 	"abandoned signed write", "resent write", "ticketed write", directoryDeleteAPI,
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }
@@ -81,12 +82,13 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 	if hasFault(faults, "bit rot") || hasFault(faults, "bad sector") || hasRollback(faults) {
 		limits.scrubPeriod = scrubPeriod
 	}
+	slideIndex := drawSlideIndexOptions(&options)
 	historyLimits := writehistory.Limits{RecordSize: choose(random, 1, 300, 0), GenerationWriteCount: choose(random, 2, 20, 200, 0, 0)}
 	description := fmt.Sprintf("%d nodes, %d shards, %d capacity disks, throttled: %v, %+v, %+v, %+v",
 		options.NodeCount, options.ShardCount, options.CapacityDiskCount, options.IsThrottled, options.Settings, limits, historyLimits)
 	options.Configure = func(config *node.Config) {
 		assignRack(config, limits.rackSize)
-		config.HistoryLimits = historyLimits
+		config.HistoryLimits, config.SlideIndex = historyLimits, slideIndex
 		config.JournalCapacity, config.JournalExtentSize, config.TruncationLogSize = limits.journalCapacity, limits.extentSize, limits.truncationLogSize
 		config.PayloadCacheSize, config.CacheSize, config.SplitTileCount = limits.payloadCacheSize, limits.cacheSize, limits.splitTileCount
 		config.SplitLoad, config.SnapshotChunkSize, config.ScrubPeriod = limits.splitLoad, limits.snapshotChunkSize, limits.scrubPeriod

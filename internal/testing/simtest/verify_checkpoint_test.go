@@ -1,24 +1,37 @@
 package simtest
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"time"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/kv"
 )
 
 // sealedEntries is the encoded index entries of the tiles that are not staged.
 type sealedEntries map[tile.RoutingKey]string
 
-func (e sealedEntries) setEntry(record tileindex.Record) {
-	delete(e, record.Key)
-	if record.Exists && !record.Key.IsCatalog() && !record.Entry.Location.IsStaged() {
-		e[record.Key] = string(record.Entry.Info.Append(record.Entry.Location.Append(nil)))
-	}
+// readSealedEntries describes an indexed tile by its page, whose checksum covers its details.
+func readSealedEntries(store kv.Reader, shard clustermap.ShardID) (sealedEntries, error) {
+	entries := sealedEntries{}
+	return entries, tileindex.ReadStore(store, shard, tileindex.AllKeys, func(index *tileindex.Reader) {
+		for isValid := index.Seek(""); isValid; isValid = index.Next() {
+			if key := index.GetKey(); !key.IsCatalog() && !index.GetEntry().Location.IsStaged() {
+				entry := index.GetEntry()
+				encoded := entry.Info.Append(entry.Location.Append(nil))
+				if entry.IsIndexed() {
+					encoded = entry.GetPage().Append(encoded)
+				}
+				entries[key] = string(encoded)
+			}
+		}
+	})
 }
 
 // verifyCheckpoints requires that the capacity disks alone soon give every shard's sealed tiles, and no other.
@@ -51,30 +64,27 @@ func (r *trial) compareCheckpoint(finder *checkpoint.Finder, current *clustermap
 	if err != nil {
 		return err
 	}
-	stored, expected := sealedEntries{}, sealedEntries{}
+	restored := kv.NewMemory().Attach(r.Main)
+	batch := restored.NewBatch()
 	manifest, err := inventory.FindNewest(shard.Range)
 	if manifest != nil {
 		err = checkpoint.VisitRecords(manifest.Runs, inventory.ReadPart, func(key, value []byte) error {
-			if found := (tileindex.StoredRecord{Key: key, Value: value}); found.IsEntry() {
-				record, err := found.Decode()
-				stored.setEntry(record)
-				return err
+			if key = append(codec.GetRecordKey(shard.ID, key[0]), key[1:]...); value == nil {
+				batch.Delete(key)
+			} else {
+				batch.Set(key, value)
 			}
 			return nil
 		})
 	}
-	if err != nil {
+	if err := errors.Join(err, batch.Commit()); err != nil {
 		return err
 	}
+	var expected sealedEntries
+	stored, err := readSealedEntries(restored, shard.ID)
 	for _, machine := range r.Machines {
-		if machine.Address == current.GetNode(shard.Nodes[0]).Address {
-			err = tileindex.New(machine.Store.Attach(r.Main), shard.ID).Read(tileindex.AllKeys, func(index *tileindex.Reader) {
-				for isValid := index.Seek(""); isValid; isValid = index.Next() {
-					if key := index.GetKey(); !key.IsCatalog() {
-						expected.setEntry(tileindex.Record{Key: key, Exists: true, Entry: index.GetEntry()})
-					}
-				}
-			})
+		if machine.Address == current.GetNode(shard.Nodes[0]).Address && err == nil {
+			expected, err = readSealedEntries(machine.Store.Attach(r.Main), shard.ID)
 		}
 	}
 	if err == nil && !maps.Equal(stored, expected) {

@@ -21,6 +21,8 @@ type Records struct {
 type countedTile struct {
 	key  tile.RoutingKey
 	info tile.Info
+	// oldestAt is below info.ModifiedAt if a block has only bounds of the time.
+	oldestAt int64
 }
 
 // Verify returns the records of index. The error describes a difference, or is tileindex.ErrSlidesUnknown.
@@ -41,7 +43,8 @@ func Verify(index tileindex.Index) (records Records, err error) {
 				if tiles[owner] == nil {
 					owner = tileindex.Ungrouped
 				}
-				tiles[owner] = append(tiles[owner], countedTile{key: key, info: entries.GetEntry().Info})
+				entry := entries.GetEntry()
+				tiles[owner] = append(tiles[owner], countedTile{key: key, info: entry.Info, oldestAt: entry.GetOldestAt()})
 			}
 		})
 	})
@@ -91,7 +94,7 @@ func verifyTotals(totals tileindex.TileTotals, history tileindex.History, keys t
 			continue
 		}
 		tileCount, size = tileCount+1, size+int64(counted.info.GetObjectSize())
-		if modifiedAt := counted.info.ModifiedAt; modifiedAt < totals.OldestAt || modifiedAt > totals.NewestAt {
+		if modifiedAt := counted.info.ModifiedAt; modifiedAt < totals.OldestAt || counted.oldestAt > totals.NewestAt {
 			return fmt.Errorf("%+v excludes the time %d of %q", totals, modifiedAt, counted.key)
 		}
 	}

@@ -40,7 +40,8 @@ type Options struct {
 	RepairDelay       time.Duration `json:"repair_delay"`
 	ReclaimTime       time.Duration `json:"reclaim_time"`
 	// ShutdownDelay is the nodes' shutdown_delay. It is 0 by default, because there is no load balancer.
-	ShutdownDelay time.Duration `json:"shutdown_delay,omitempty"`
+	ShutdownDelay   time.Duration `json:"shutdown_delay,omitempty"`
+	SlideIndexDelay time.Duration `json:"slide_index_delay,omitempty"`
 	// SplitTileCount is the nodes' split_tile_count. Only tests set it.
 	SplitTileCount int64 `json:"split_tile_count,omitempty"`
 	// SmallNodeCount is the number of last initial nodes that have a quarter of CapacitySize. Only tests set it.
@@ -76,7 +77,9 @@ func (o *Options) applyDefaults() {
 }
 
 func (o *Options) getSettings() clustermap.Settings {
-	return clustermap.Settings{ChunkSize: o.ChunkSize, RepairDelay: o.RepairDelay, ReclaimTime: o.ReclaimTime}
+	return clustermap.Settings{
+		ChunkSize: o.ChunkSize, RepairDelay: o.RepairDelay, ReclaimTime: o.ReclaimTime, SlideIndexDelay: o.SlideIndexDelay,
+	}
 }
 
 // getPortCount returns the size of the port range: rpc and S3 for each node, and then pprof.
@@ -144,6 +147,7 @@ func (o *Options) checkConflicts(remembered Options) error {
 		checkConflict("--staging-code", o.StagingCode, remembered.StagingCode),
 		checkConflict("--repair-delay", o.RepairDelay, remembered.RepairDelay),
 		checkConflict("--reclaim-time", o.ReclaimTime, remembered.ReclaimTime),
+		checkConflict("--slide-index-delay", o.SlideIndexDelay, remembered.SlideIndexDelay),
 		checkConflict("--pprof", o.IsProfiled, remembered.IsProfiled),
 		checkConflict("--tls", o.UsesTLS, remembered.UsesTLS),
 	)

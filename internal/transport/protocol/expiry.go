@@ -17,12 +17,18 @@ type DeletePrefixRequest struct {
 	Selection
 	// ModifiedBefore, in Unix milliseconds, keeps the tiles from that time on. Zero keeps none.
 	ModifiedBefore int64
+	// AcceptsAnyCount lets the response have a DeletedCount above MaxMutationCount. Version 2.1 neither sends nor reads it.
+	AcceptsAnyCount bool
 }
 
 // Encode returns the request's slices.
 func (r *DeletePrefixRequest) Encode() [][]byte {
 	buffer := wire.AppendBytes(r.Fence.Append(append([]byte(nil), r.ID[:]...)), r.Bucket)
-	return [][]byte{wire.AppendUvarint(r.append(buffer), r.ModifiedBefore)}
+	buffer = wire.AppendUvarint(r.append(buffer), r.ModifiedBefore)
+	if r.AcceptsAnyCount {
+		buffer = wire.AppendBool(buffer, true)
+	}
+	return [][]byte{buffer}
 }
 
 // Decode reads what Encode wrote.
@@ -30,6 +36,7 @@ func (r *DeletePrefixRequest) Decode(reader *wire.Reader) {
 	copy(r.ID[:], reader.Raw(len(r.ID)))
 	r.Fence, r.Bucket, r.Selection = ReadFence(reader), reader.Text(), readSelection(reader)
 	r.ModifiedBefore = int64(reader.Uvarint())
+	r.AcceptsAnyCount = reader.Len() > 0 && reader.Bool()
 }
 
 // DeletePrefixResponse is the result of one slice.
@@ -52,7 +59,7 @@ func (r *DeletePrefixResponse) Encode() [][]byte {
 
 // Decode reads what Encode wrote.
 func (r *DeletePrefixResponse) Decode(reader *wire.Reader) {
-	r.DeletedCount, r.Cursor = reader.Int(MaxMutationCount), readCursor(reader)
+	r.DeletedCount, r.Cursor = reader.Int(math.MaxInt32), readCursor(reader)
 	if reader.Len() > 0 {
 		r.OldestKeptAt = int64(reader.Uvarint())
 	}

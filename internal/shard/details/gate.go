@@ -1,0 +1,72 @@
+package details
+
+import (
+	"container/list"
+	"context"
+	"slices"
+	"sync"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+)
+
+// gate keeps apart the changes that need tiles to stay expanded, and those that add or delete whole blocks. The
+// latter never wait, so a write waits for at most their commit.
+type gate struct {
+	scheduler sched.Scheduler
+
+	mutex sync.Mutex
+	pins  list.List
+	locks []*rangeLock
+}
+
+type rangeLock struct {
+	ranges   []tile.Range
+	released sched.Event
+}
+
+func (l *rangeLock) containsAny(keys []tile.RoutingKey) bool {
+	return slices.ContainsFunc(l.ranges, func(locked tile.Range) bool { return slices.ContainsFunc(keys, locked.Contains) })
+}
+
+// PinKeys returns once no block is added or deleted that has any of keys. None is until release is called.
+func (g *gate) PinKeys(keys []tile.RoutingKey) (release func()) {
+	g.mutex.Lock()
+	pin, locks := g.pins.PushBack(keys), slices.Clone(g.locks)
+	g.mutex.Unlock()
+	for _, held := range locks {
+		if held.containsAny(keys) {
+			held.released.Wait(context.Background(), g.scheduler, sched.Forever)
+		}
+	}
+	return func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.pins.Remove(pin)
+	}
+}
+
+// TryLockRanges lets the caller add or delete blocks in ranges until it calls release. It returns nil if a key in them
+// is pinned or locked.
+func (g *gate) TryLockRanges(ranges ...tile.Range) (release func()) {
+	added := &rangeLock{ranges: ranges}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for pin := g.pins.Front(); pin != nil; pin = pin.Next() {
+		if added.containsAny(pin.Value.([]tile.RoutingKey)) {
+			return nil
+		}
+	}
+	for _, held := range g.locks {
+		if slices.ContainsFunc(held.ranges, func(locked tile.Range) bool { return slices.ContainsFunc(ranges, locked.Overlaps) }) {
+			return nil
+		}
+	}
+	g.locks = append(g.locks, added)
+	return func() {
+		g.mutex.Lock()
+		g.locks = slices.DeleteFunc(g.locks, func(held *rangeLock) bool { return held == added })
+		g.mutex.Unlock()
+		added.released.Set()
+	}
+}

@@ -1,0 +1,180 @@
+package tileindex
+
+import (
+	"maps"
+	"slices"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/storage/kv"
+)
+
+// BlockUpdate is the part of an Update that changes blocks.
+type BlockUpdate struct {
+	update *Update
+	// needsBody has the last keys of the requested blocks.
+	needsBody map[tile.RoutingKey]bool
+	// loaded has those blocks that exist, and those of the update's records. Only the requested ones have bodies.
+	loaded map[tile.RoutingKey]*LoadedBlock
+	// hasNewBody has the last keys of the changed blocks.
+	hasNewBody map[tile.RoutingKey]bool
+	// changesUnnamedKeys means that entries have changed that are not among the update's records.
+	changesUnnamedKeys bool
+}
+
+// GetBlocks returns the part of the update that changes blocks.
+func (u *Update) GetBlocks() *BlockUpdate {
+	if u.blocks == nil {
+		u.blocks = &BlockUpdate{
+			update: u, needsBody: map[tile.RoutingKey]bool{}, loaded: map[tile.RoutingKey]*LoadedBlock{},
+			hasNewBody: map[tile.RoutingKey]bool{},
+		}
+	}
+	return u.blocks
+}
+
+// Request has Update.Load read the block that ends at lastKey. RemoveBlock needs its body.
+func (b *BlockUpdate) Request(lastKey tile.RoutingKey, needsBody bool) {
+	b.needsBody[lastKey] = b.needsBody[lastKey] || needsBody
+}
+
+// RequestTiles returns the records that Update.Load sets for the live tiles of block, in key order.
+func (b *BlockUpdate) RequestTiles(block *LoadedBlock) []*Record {
+	targets := make([]*Record, 0, block.TileCount)
+	for key := range block.VisitEntries {
+		targets = append(targets, nil)
+		b.update.Request(key, &targets[len(targets)-1], false)
+	}
+	return targets
+}
+
+// addRecordBlock takes the block of a loaded record. A prefetched record has an earlier state of it.
+func (b *BlockUpdate) addRecordBlock(index *Reader, lastKey tile.RoutingKey) {
+	if b.loaded[lastKey] != nil {
+		return
+	}
+	if block := index.FindBlock(lastKey); block != nil && block.LastKey == lastKey {
+		b.loaded[lastKey] = &LoadedBlock{Block: *block}
+	}
+}
+
+func (b *BlockUpdate) loadRequested(index *Reader) {
+	for _, lastKey := range slices.Sorted(maps.Keys(b.needsBody)) {
+		if !b.needsBody[lastKey] {
+			b.addRecordBlock(index, lastKey)
+		} else if block := index.LoadBlock(lastKey); block != nil {
+			b.loaded[lastKey] = block
+		}
+	}
+}
+
+func (b *BlockUpdate) markChanged(lastKey tile.RoutingKey) {
+	if !b.hasNewBody[lastKey] {
+		b.hasNewBody[lastKey] = false
+	}
+}
+
+// AddBlock makes targets, which are from RequestTiles, the tiles of block. Each has the same tile already, or none
+// in the import of a split.
+func (b *BlockUpdate) AddBlock(block *LoadedBlock, targets []*Record) {
+	b.loaded[block.LastKey], b.hasNewBody[block.LastKey] = new(*block), true
+	for _, entry := range block.VisitEntries {
+		if target := targets[0]; target.Exists {
+			b.ConvertEntry(target, entry)
+		} else {
+			target.Entry, target.Exists = entry, true
+			b.update.NoteChange(target, Stamp{}, false)
+		}
+		targets = targets[1:]
+	}
+}
+
+// ConvertEntry gives target another form of its entry. That is not a change of its slide.
+func (b *BlockUpdate) ConvertEntry(target *Record, entry Entry) {
+	target.Entry, target.IsRelocated = entry, true
+	// The two forms have different bounds of the tile's time.
+	totals := target.getTotals()
+	b.update.queueAction(func(*SlideTable) { target.counted = totals })
+}
+
+// RemoveTile removes the indexed tile of entry from its block. If that was the last, it removes and returns the block.
+func (b *BlockUpdate) RemoveTile(entry *Entry) (emptied *Block) {
+	block := b.loaded[entry.block.LastKey]
+	block.removeTile(entry.ordinal)
+	b.markChanged(block.LastKey)
+	if block.CountLiveTiles() > 0 {
+		return nil
+	}
+	delete(b.loaded, block.LastKey)
+	return &block.Block
+}
+
+// MovePage reports whether the block that ends at lastKey had the page source, which it replaces by target.
+func (b *BlockUpdate) MovePage(lastKey tile.RoutingKey, source, target PageRef) bool {
+	block := b.loaded[lastKey]
+	if block == nil || block.Page != source {
+		return false
+	}
+	block.Page, b.changesUnnamedKeys = target, true
+	b.markChanged(lastKey)
+	return true
+}
+
+// RemoveBlock deletes all tiles of the block that ends at lastKey, and returns it, or nil if there is none. It also
+// returns those of the update's records that it had, as they were. stamp is zero if a split drops the block.
+func (b *BlockUpdate) RemoveBlock(lastKey tile.RoutingKey, stamp Stamp) (block *LoadedBlock, named []Record) {
+	if block = b.loaded[lastKey]; block == nil {
+		return nil, nil
+	}
+	delete(b.loaded, lastKey)
+	b.markChanged(lastKey)
+	b.changesUnnamedKeys = true
+	records := b.update.records
+	for index := searchRecords(records, block.FirstKey); index < len(records) && records[index].Key <= lastKey; index++ {
+		if record := &records[index]; record.Exists && record.Entry.IsIndexed() {
+			named = append(named, *record)
+			record.Exists = false
+			b.update.queueAction(func(*SlideTable) { record.counted = TileTotals{} })
+		}
+	}
+	b.update.queueAction(func(t *SlideTable) { t.removeBlock(block, stamp) })
+	return block, named
+}
+
+// removeBlock subtracts the tiles of block from the record of its slide, which has one if any slide does.
+func (t *SlideTable) removeBlock(block *LoadedBlock, stamp Stamp) {
+	t.removedBlocks = append(t.removedBlocks, block.LastKey)
+	slide := t.findSlide(block.LastKey.GetLocality())
+	if slide == nil {
+		return
+	}
+	for start := block.FirstKey; start <= block.LastKey; {
+		keys, _ := slide.FindTotals(start)
+		if totals := block.SumTiles(keys); totals.TileCount > 0 {
+			t.replaceTile(slide, start, totals, TileTotals{}, stamp.getHistory(true))
+		}
+		start = keys.End
+	}
+}
+
+// isRemoved reports whether the running update has removed the block of a stored entry by now.
+func (t *SlideTable) isRemoved(entry *Entry) bool {
+	return entry.IsIndexed() && slices.Contains(t.removedBlocks, entry.block.LastKey)
+}
+
+func (b *BlockUpdate) write(batch kv.Batch) {
+	id := b.update.index.id
+	for _, lastKey := range slices.Sorted(maps.Keys(b.hasNewBody)) {
+		key, bodyKey := getBlockKey(id, codec.BlockRecordKind, lastKey), getBlockKey(id, codec.BlockBodyRecordKind, lastKey)
+		block := b.loaded[lastKey]
+		if block == nil {
+			batch.Delete(key)
+			batch.Delete(bodyKey)
+			continue
+		}
+		batch.Set(key, block.appendFields([]byte{codec.RecordVersion1}))
+		if b.hasNewBody[lastKey] {
+			batch.Set(bodyKey, block.encodedBody)
+		}
+	}
+}
