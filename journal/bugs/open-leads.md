@@ -219,3 +219,10 @@ Not done:
 - Simulation seeds that draw small limits for history records. A linter rule for the word list and the line length.
 
 [This patch](../measurements/history-checker-level-3.patch) adds SDK retries and upgrades to the independent history checker.
+
+## After the check of the slide index and slow nodes
+
+- The simulation no longer rolls back only the SSD, or only the capacity disks, of a machine whose address was swapped.
+- From reading: the verified time follows a slow slew in full, and a fast one by only 0.05%. Repeated slews in both directions may thus pause expiry. That loses nothing.
+- Seen once by the slide index's author, with the index off: in seed 152 of `TestRandomFaults`, `status` claimed two survivable failures with four control replicas.
+- A recovery with an SSD copy from before the finalization kept level 3, in one run. A loss before the map's next checkpoint was not tried.
