@@ -81,6 +81,8 @@ type placement struct {
 	mutex        sync.Mutex
 	destinations []destination
 	racks        *rackCounter
+	// prefersRacks takes a slow node before it exceeds a rack's quota, so that a demotion costs no redundancy.
+	prefersRacks bool
 }
 
 // newPlacement returns the destinations for the chunks of layout at positions. A node that layout
@@ -181,7 +183,12 @@ func (p *placement) findBest(position int) int {
 			continue
 		}
 		excess := max(count+1-entry.rackQuota, 0)
-		if best := &p.destinations[max(bestIndex, 0)]; bestIndex < 0 || cmp.Or(cmp.Compare(entry.rank, best.rank), excess-bestExcess, cmp.Compare(entry.sortKey, best.sortKey)) < 0 {
+		best := &p.destinations[max(bestIndex, 0)]
+		order := cmp.Compare(entry.rank, best.rank)
+		if p.prefersRacks && excess != bestExcess && max(entry.rank, best.rank) < rankFailing {
+			order = 0
+		}
+		if bestIndex < 0 || cmp.Or(order, excess-bestExcess, cmp.Compare(entry.sortKey, best.sortKey)) < 0 {
 			bestIndex, bestExcess = index, excess
 		}
 	}

@@ -2,11 +2,13 @@ package stripe
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/segment"
 	"stripeseal/internal/testing/knownbug"
 )
@@ -52,6 +54,25 @@ func TestKnownBugFullFileSystemsOfOneRackStopAllSeals(t *testing.T) {
 		count := countDestinations(nodes, getRackLimit(nodes, chunkstore.FullPercent), func(node *clustermap.Node) bool { return !node.IsFileSystemFull })
 		if _, isPossible := segment.ChooseGeometry(len(nodes), count); !isPossible {
 			t.Fatalf("the rack limit leaves %d destinations, too few for a stripe", count)
+		}
+	})
+}
+
+func TestRebuildPrefersASlowNodeToAFullRack(t *testing.T) {
+	runSimulation(t, 1, 10, func(cluster *fakeCluster, store Store) {
+		layout := cluster.writeSegment(t, store, newTiles(1, 3, 100)).layout
+		cluster.clusterMap.GetNode(layout.Chunks[0].Node).State = clustermap.NodeLost
+		slow := &cluster.clusterMap.Nodes[slices.IndexFunc(cluster.clusterMap.Nodes, func(node clustermap.Node) bool {
+			return findPosition(layout, node.ID) == anyPosition
+		})]
+		// The other spare node keeps the empty label, and so shares its rack with the chunks 1 and 2.
+		slow.Rack, slow.Demotion = "slow", clustermap.Demotion{Fault: clustermap.FaultSlow}
+		for _, chunk := range layout.Chunks[3:] {
+			cluster.clusterMap.GetNode(chunk.Node).Rack = fmt.Sprint(chunk.Node)
+		}
+		written, err := store.Rebuild(layout, []int{0}, chunkstore.WriteID{Term: 9}, device.CauseRepair)
+		if err != nil || written.Layout.Chunks[0].Node != slow.ID {
+			t.Fatalf("Rebuild returned %+v and %v, expected chunk 0 on node %d", written.Layout, err, slow.ID)
 		}
 	})
 }

@@ -162,6 +162,7 @@ func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstor
 		return Written{}, fmt.Errorf("positions %v are invalid for a stripe of %d chunks", positions, layout.GetWidth())
 	}
 	placement := s.newPlacement(layout, positions, cause, noRackLimit)
+	placement.prefersRacks = true
 	writes := placement.assignNodes(positions)
 	if len(writes) == 0 {
 		return Written{}, ErrTooFewNodes
