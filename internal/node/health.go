@@ -44,7 +44,8 @@ func (n *Node) measureSelf(disks []chunkstore.DiskStatus) (measured health.Measu
 	}
 	measured.PauseCount = n.Prober.CountPauses()
 	confirmationID := n.Host.GetLastConfirmationID()
-	if confirmationID-n.lastConfirmationID.Swap(confirmationID) >= minActiveReadCount || n.config.governor.IsPacing() {
+	previousID := n.lastConfirmationID.Swap(confirmationID)
+	if previousID != 0 && confirmationID-previousID >= minActiveReadCount || n.config.governor.IsPacing() {
 		n.Prober.NoteActivity()
 	}
 	// A busy gateway has no active replica, but its peers probe it.

@@ -39,5 +39,4 @@ of five nodes, and `scheduleRepair` skips a segment that looks unreadable. So a 
 
 ## For slow nodes and devices
 
-Add a latency (and a device) to `Observation`, a `FaultSlow` with a rule in `Survey.FindFault`, and decide whether its time counts as downtime. A demoted node that is up already
-leads nothing, is not ready, gets no new replica, and is the last choice for chunks. Reads (`getSourceRank`) and staging do not look at `Demotion` yet.
+See [Slow nodes](slow-nodes.md).

@@ -11,7 +11,7 @@ const (
 	windowRoundCount = 64
 	// The threshold of level 0 is firstLateThreshold, and each further level doubles it.
 	firstLateThreshold = 16 * time.Millisecond
-	lateLevelCount     = 6
+	lateLevelCount     = 8
 	// minFaultLevel is the lowest level that can demote a node. Level 0 serves only as its reference.
 	minFaultLevel = 1
 )

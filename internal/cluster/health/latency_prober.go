@@ -106,8 +106,11 @@ func (p *latencyProber) raiseRate(ends *rateEnds, rate probeRate) {
 	ends[rate] = now + rateLifetime
 }
 
-// getRate requires p.mutex.
+// getRate requires p.mutex. Late probes alone must not keep the probes of an idle cluster going.
 func (p *latencyProber) getRate(now time.Duration) probeRate {
+	if now >= p.ownRateEnds[rateActive] && p.peerRateEnds.getRate(now) == rateIdle {
+		return rateIdle
+	}
 	return max(p.ownRateEnds.getRate(now), p.peerRateEnds.getRate(now))
 }
 
@@ -142,7 +145,10 @@ func (p *latencyProber) startRound(dueAt time.Duration) (probes []func(), rate p
 	p.updateLinks()
 	p.round, p.roundStartedAt = p.round+1, now
 	p.pauses.setLatency(p.round, now-min(dueAt, now))
-	header := []byte{byte(p.ownRateEnds.getRate(now))}
+	header := []byte{byte(rateIdle)}
+	if now < p.ownRateEnds[rateActive] {
+		header[0] = byte(p.ownRateEnds.getRate(now))
+	}
 	for _, peer := range p.links {
 		peer.window.setLatency(p.round, 0)
 		node := p.linkMap.GetNode(peer.id)
@@ -194,6 +200,9 @@ func (p *latencyProber) recordResult(peer *latencyLink, sentAt time.Duration, er
 	}
 	if isLate && !p.linkMap.IsDemoted(peer.id) && !p.linkMap.IsDemoted(p.config.NodeID) &&
 		peer.latency >= suspicionFactor*p.getMedianLatency() {
+		if p.getRate(now) < rateSuspicious {
+			p.rateRaised.Notify()
+		}
 		p.ownRateEnds[rateSuspicious] = now + suspicionTime
 	}
 }

@@ -268,6 +268,9 @@ func TestIdleClusterSendsNoLatencyProbe(t *testing.T) {
 	probeCount := 0
 	runSlowNodeTrial(t, func(config *node.Config) { config.Transport = latencyProbeCounter{config.Transport, &probeCount} }, func(r *trial) {
 		r.Require(r.observer.putTiles(background, r.newSlide("slide", 100)...))
+		for _, address := range r.GetAddresses() {
+			r.Network.SetNodeFaults(address, simnet.NodeFaults{RetransmissionProbability: 0.005})
+		}
 		r.Sleep(time.Minute)
 		activeCount := probeCount
 		if r.Sleep(3 * time.Minute); activeCount == 0 || probeCount != activeCount {

@@ -1,0 +1,50 @@
+# Slow nodes
+
+## Problem
+
+A node with a tenth of a core, 5% loss, a flapping link or 10 Mbit/s raised the p99 of ten nodes 10 to 171 times, where a dead one costs nothing.
+`status` named none of them. [The model of peer observations](node-health.md) knew only failures.
+
+## Evidence
+
+| Option | Verdict |
+|---|---|
+| Latency of real requests | Rejected on paper. It includes the disk queue of a popular slide, and ends when the node is demoted. |
+| Gaps between Raft heartbeats | Rejected on paper. They cost nothing, but a busy connection repairs a loss within milliseconds, and ring neighbors share a switch. |
+| Timing the existing probes, two a second | Rejected on paper: with 5% loss, one of ten is late, so a verdict would take minutes. |
+| One-byte probes, only under load, at 2 or 10 rounds a second | Chosen. An idle cluster sends none (`TestIdleClusterSendsNoLatencyProbe`). |
+
+A vote in which each observer compares its own p95 would, by calculation, demote a node in about 1% of all windows at a uniform late share of 2.5%. The rule therefore pools
+the counts of all observers. In the model, eight uniform late shares from 0.5% to 100% demote no node in 10 node-hours each, at 5, 7 and 100 nodes.
+
+Devices are timed by their own node, below the disk scheduler's queue, and compared with the median node.
+
+## Reaction
+
+- A slow node stays `up`. Repairing it would move terabytes for what is often a cable, and its data is still readable.
+- One slow capacity disk makes readers decode around its whole node. Only the holder knows a chunk's disk, so the finer rule needs a new field in reads. It would save three quarters of those decodes.
+- A rebuild takes a slow node before it exceeds a rack's quota. A slow link then delays the repair of those stripes; that was not measured.
+
+## Wrong guesses
+
+- "A demoted leader hands over, and that is enough." At 10 Mbit/s the verdict came after 2 s, but requests sat in socket buffers for 5 s more: 56 failed, and the longest took 5.7 s
+  (0.4 of the peak share). With the reset of congested connections, none failed, and the longest took 3.6 s at the whole share.
+- Activity of the Raft ticker as the sign of load: the upload sweeper reads shards of an idle cluster, so the probes never stopped in the simulation.
+- A late probe raised the rate also without load, so on a busy machine the probes of an idle cluster sustained each other: 0.72 against 0.43 cores for 60 nodes.
+- An early heartbeat after the third late probe showed no gain in four runs on a busy machine, and was not kept.
+- Dropping the demotion while the node is `down`: its observers then forgot their failed probes, and a flapping link never became `flapping`.
+- The first evidence named the link for a starved processor, because the slow node's own heartbeat was older than the verdict. It is now replaced once, after 5 s.
+
+## Results
+
+RESULTS
+
+## Open
+
+- Until the verdict, requests to a node with a slow link or processor wait longer than the 1.5 s of a failover.
+- A node that is faulty and also 1.5 times as busy as the median one is not demoted. Neither is one whose delays stay below 32 ms.
+- If all nodes are overloaded, a slow one stands out later. On a machine on which the control's p99 exceeded 1 s, the verdict took 7 s, and 237 requests failed. In another such run,
+  with an unmerged build, `status` named a 10 Mbit/s link after 13 s, and 1,373 failed. The thresholds of 1 s and 2 s were added for that, without a measurement.
+- `check-stop` approves a stop that makes a slow node necessary. No data is at risk, but requests then wait for it.
+- The fault harness has the slow processor and devices. Its network faults need root, so they are only in `test/measure/slow_nodes.py` and the simulation.
+- The probes' CPU under load, and the Go client's stalls, were not measured.
