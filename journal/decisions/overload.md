@@ -122,3 +122,21 @@ By a profile, a refusal takes about 40 µs against 285 for a put, so 86% is the 
 
 **The limit stays beside `sched.Window`.** The router's windows are for one shard each, so that an unavailable shard holds up no other, and their least sizes add up to seconds of work for 96 shards.
 One `Window` for a whole gateway would fill with the puts of that unavailable shard, and would shrink at the first slow put of a failover. It was rejected on paper.
+
+## Retries after a pause
+
+`test/measure/retry-storm.sh` pauses six nodes on one core for 5 s, at 60% of their capacity. Callers time out and retry twice. The table has the seconds until the last failed or slow call,
+for timeouts of 3 s and 1 s. The machine was shared, so the capacity varied by half, and the runs did not alternate. "Never" means not while the load lasted, for 10 to 20 s more.
+
+| | Puts | Gets |
+|---|---|---|
+| Before | 10, 9; never, 12 | |
+| A stall of 2 s starts the put limit, whose least value is 32 | Never, 8; 7 | Never, in two runs; almost none was served |
+| Reads have a limit too, and requests of closed connections are refused | 8, never | Never, 15 |
+| A stall also counts for 2 s after its first result (chosen) | 4 but for one later call, 10 | 10, never; 98% served after 13 s |
+
+The first requests to finish after a pause hid the stall from those that were still in the kernel, hence the last row.
+Reads count as slow only while the [latency probes](slow-nodes.md) queue too. Otherwise an overload of the disks by one job would refuse viewers at the gateway.
+
+**Open.** The target of 10 s is met in three of four runs. Three attempts offer 1.8 times the capacity, so what remains is probably the cost of a refusal and of a new connection, which was not lowered.
+The same cost keeps S3 below 90% of its capacity at twice the load; that was not measured again. The limiter is not in the simulation, which has no HTTP server.

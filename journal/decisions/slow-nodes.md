@@ -32,12 +32,26 @@ Devices are timed by their own node, below the disk scheduler's queue, and compa
 - Activity of the Raft ticker as the sign of load: the upload sweeper reads shards of an idle cluster, so the probes never stopped in the simulation.
 - A late probe raised the rate also without load, so on a busy machine the probes of an idle cluster sustained each other: 0.72 against 0.43 cores for 60 nodes.
 - An early heartbeat after the third late probe showed no gain in four runs on a busy machine, and was not kept.
+- A device's latency includes the wait for a processor. On a saturated machine, a control cluster demoted a node for an SSD of 13 ms against 1.6 ms. Late timers now veto that verdict;
+  only the model has tested this. It was the only false verdict in 25 pairs of clusters.
 - Dropping the demotion while the node is `down`: its observers then forgot their failed probes, and a flapping link never became `flapping`.
 - The first evidence named the link for a starved processor, because the slow node's own heartbeat was older than the verdict. It is now replaced once, after 5 s.
 
 ## Results
 
-RESULTS
+`test/measure/slow_nodes.py --multiple 0.4 --seconds 15`, one run each on a shared machine. A cell has the ratios to the concurrent control of the put p99 and of the viewport p99.
+
+| Fault | Alone | During a repair | Longest request, s | Named after, s |
+|---|---|---|---|---|
+| Dead | | 1.0; 1.3 | 0.4 | |
+| A tenth of a core | 1.0; 1.4 | 0.9; 0.8, with a disturbed control | 0.8, 2.8 | 2, 4 |
+| 5% loss | 1.1; 1.1 | 1.0; 1.3 | 0.3, 0.7 | 4, 5 |
+| Flapping link | 1.0; 1.0 | 1.0; 1.4 | 0.7, 0.7 | 9 |
+| 10 Mbit/s | 1.3; 1.2, at the whole share | 1.0; 1.1 | 3.6, 2.7 | 5, 4 |
+| Slow SSD | 1.0; 1.1 | 1.0; 1.3 | 0.2, 0.3 | 3 |
+| Slow hard disk | 1.2; 1.1 | 1.2; 1.4 | 0.1, 0.2 | 4 |
+
+No request of these runs failed. One hot slide demoted none of ten nodes with a core each, at 106,000 GETs, 553,000 batched reads or 11,000 puts a second.
 
 ## Open
 

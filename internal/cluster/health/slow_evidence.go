@@ -40,13 +40,15 @@ type evidenceLimits struct {
 	minLateCount, lateFactor float64
 	// deviceFactor is the least ratio of a device's latency to that of the median node.
 	deviceFactor time.Duration
+	// maxPauseCount limits the node's Measurements.PauseCount, because a device's latency includes the waits for a processor.
+	maxPauseCount int
 }
 
 var (
 	// startLimits needs more than the two late probes of one outage.
-	startLimits = evidenceLimits{minLateCount: 2.75, lateFactor: 8, deviceFactor: 4}
+	startLimits = evidenceLimits{minLateCount: 2.75, lateFactor: 8, deviceFactor: 4, maxPauseCount: 2}
 	// continuationLimits applies to a node that is slow already, and has shed its load.
-	continuationLimits = evidenceLimits{minLateCount: 1, lateFactor: 3, deviceFactor: 2}
+	continuationLimits = evidenceLimits{minLateCount: 1, lateFactor: 3, deviceFactor: 2, maxPauseCount: windowRoundCount}
 )
 
 // WithMeasurements returns s with the results of getMeasurements for each node that is up.
@@ -77,18 +79,19 @@ func (s Survey) isBusy(id clustermap.NodeID) bool {
 
 // describeSlowSSD returns "" unless the SSD of the node with id is slow.
 func (s Survey) describeSlowSSD(id clustermap.NodeID, limits evidenceLimits) string {
-	return describeSlowDevice("its SSD", s.measurements[id-1].SSDLatency, s.median.SSDLatency, minSlowSSDLatency, limits)
+	own := &s.measurements[id-1]
+	return own.describeSlowDevice("its SSD", own.SSDLatency, s.median.SSDLatency, minSlowSSDLatency, limits)
 }
 
 // describeSlowDisk returns "" unless a capacity disk of the node with id is slow.
 func (s Survey) describeSlowDisk(id clustermap.NodeID, limits evidenceLimits) string {
 	own := &s.measurements[id-1]
-	return describeSlowDevice(own.DiskPath, own.DiskLatency, s.median.DiskLatency, minSlowDiskLatency, limits)
+	return own.describeSlowDevice(own.DiskPath, own.DiskLatency, s.median.DiskLatency, minSlowDiskLatency, limits)
 }
 
-func describeSlowDevice(name string, latency, median, minimum time.Duration, limits evidenceLimits) string {
+func (m *Measurements) describeSlowDevice(name string, latency, median, minimum time.Duration, limits evidenceLimits) string {
 	const precision = 100 * time.Microsecond
-	if latency < max(minimum, limits.deviceFactor*median) {
+	if latency < max(minimum, limits.deviceFactor*median) || m.PauseCount > limits.maxPauseCount {
 		return ""
 	}
 	return fmt.Sprintf("%s takes %v for an I/O, against %v on the median node", name, latency.Round(precision), median.Round(precision))

@@ -97,6 +97,19 @@ func TestAtMostAFifthOfTheNodesIsSlow(t *testing.T) {
 	}
 }
 
+func TestDevicesOfOverloadedNodesAreNotSlow(t *testing.T) {
+	m := newModel(10)
+	m.getMeasurements = func(id clustermap.NodeID) Measurements {
+		if id == 8 {
+			return Measurements{SSDLatency: 13 * time.Millisecond, DiskLatency: 50 * time.Millisecond, PauseCount: 10}
+		}
+		return Measurements{SSDLatency: 2 * time.Millisecond, DiskLatency: 10 * time.Millisecond, PauseCount: 5}
+	}
+	if demoted := m.runFor(time.Minute); len(demoted) > 0 || m.Nodes[7].SlowDisk != "" {
+		t.Errorf("node 8 is %+v, expected no verdict", m.Nodes[7])
+	}
+}
+
 func TestBackoffOfASlowNodeGrowsAndEnds(t *testing.T) {
 	m, latency := newModel(7), time.Duration(0)
 	m.getMeasurements = func(id clustermap.NodeID) Measurements {
