@@ -226,3 +226,5 @@ Not done:
 - From reading: the verified time follows a slow slew in full, and a fast one by only 0.05%. Repeated slews in both directions may thus pause expiry. That loses nothing.
 - Seen once by the slide index's author, with the index off: in seed 152 of `TestRandomFaults`, `status` claimed two survivable failures with four control replicas.
 - A recovery with an SSD copy from before the finalization kept level 3, in one run. A loss before the map's next checkpoint was not tried.
+- Seen: `bucket set --quota 0.4B` removes the quota, and prints that.
+- The checker's reader of the change feed requires events only for puts, and not for deletes.
