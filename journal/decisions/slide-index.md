@@ -1,0 +1,52 @@
+# Slide index
+
+## Problem
+
+An entry takes 247 B over five replicas, so a 480 GB SSD is full at 4.7 TB of tiles. 24 B of each are digests, which do not compress.
+The apply reads replaced entries, and must not need a hard disk. docs/internals/slide-index.md has the design and its figures.
+
+## Options
+
+Only the chosen ones were built. The figures of the others are estimates.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Unit | Blocks of 2,048 keys, stored in storage order | One structure for each slide saves up to 0.6 B a tile, but a lookup, a log entry and a rebuild would grow with the slide, and flat keys would need another form. |
+| Flat keys | Exact keys in the same blocks | Fingerprints reach the goal of 60 B, but a delete or a put would need a seek. |
+| One seek | A trailer after each tile | A checksum for each few tiles on the SSD needs over 3 B a tile, and an MD5 for each get. |
+| Details in the apply | The leader expands the tile first, under a pin | Details inside each operation would change every operation. |
+| Deletes | A bitmap in a small record beside the body | Rewriting the body costs 5 KB for each delete, also in checkpoints. |
+| Listing table | An ordinary segment, whose live bytes are its pages | A new kind of stripe needs its own repair, free and sharing. |
+| Rebuild | Expand the block, then index again | A merge in the apply would make replicas encode. |
+
+## What each part gains
+
+DeepZoom, 600,000 tiles, five real nodes on tmpfs, one run on a loaded machine, in SSD bytes for each tile: 183 just after the upload (not all flushed),
+58.5 with blocks and `ReclaimDeleted`, 16.1 after the expiry of the write history. Without `ReclaimDeleted`, 800,000 tiles stayed at 98.7.
+
+The write history takes 9 B for each key of a batch on each replica, and an idle shard never dropped it. It now follows the slide index delay. With the default that changes no answer
+to a retry. With a delay of seconds, a retry after a minute can get 500. The fingerprints of single SDK puts (20 B a tile) stay for an hour.
+
+## What failed
+
+- Trailers broke the adoption of orphan stripes, which matches members by MD5. `FindTrailer` now finds a trailer by the MD5 in it.
+- Trailers up to a computed 1.85x gave 2.01x in `TestSlowOverwritesSpendNoSavedCheckpointCredit`, and failed `TestCheckpointOfDeletesLeavesFreeSpaceForCompaction`.
+  The limit is now 1.75x, with the directory, so the tiles of those tests get none. I did not find why the second one stalled.
+- An expansion was not urgent for checkpoints, so an idle shard's checkpoint kept the other form.
+
+## The seam for undelete
+
+`blockEffects.deleteBlocks` is the only place where a client's delete removes whole blocks, and `blockEffects.removeTile` where it removes one indexed tile.
+To retain a slide, write the two records of each block under another kind, with the time of the delete, and skip `updateSegment` and `countPage`: its segments and
+pages then stay live. Compaction must find those blocks (`findLiveMembers`, `listTableBlocks`). To retain a single tile, expand it first in `expandTargets`.
+Retention can use `Entry.GetOldestAt` and `Info.ModifiedAt` as bounds, and expand only between them, as `dateIndexedTiles` does.
+
+## Open
+
+- The whole index exceeds the blocks by 4.6 B a tile for DeepZoom and by 98 B for flat keys. The cause is not known. Candidates: garbage below the threshold of
+  `ReclaimDeleted`, and what splits leave behind.
+- No decoded block is cached: an uncached lookup takes 85 to 100 µs, and 360 µs with flat keys. Each lookup of an absent key has one more seek in Pebble.
+- Not measured: seeks of a cold get, heads and listings of cold slides, W1 on 24 nodes (at 3+2, tables added 0.006x and trailers about as much), L1 during indexing or a slide's delete, 100 million tiles.
+- No test loses a listing table beyond its parity (`salvageTable`, `AreDetailsLost`), or adopts tiles that were indexed. A tile whose page and segment are both freed cannot be adopted.
+  `ExpireHistoryOperation`, `ReclaimDeleted` and the erasure of blocks from Pebble's files have no test of their own.
+- Tables check only the shard's ledger, not the node's budget. Dead pages count in `dead_bytes`. A split imports blocks tile by tile in memory.
