@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/writehistory"
@@ -70,7 +71,8 @@ func (o *Orderer) answerCopyQuery(write *Write) (*state.WriteResult, error) {
 
 // checkUnknownInvocation returns errPossibleCopy if the history may have missed an earlier attempt of the write.
 func (o *Orderer) checkUnknownInvocation(write *Write) error {
-	if write.Call.IsRetry {
+	// A gateway that has not learned of the finalization yet cannot mark a retry.
+	if write.Call.IsRetry || !write.HasLevel3 && o.term.Maps.GetMap().HasLevel(clustermap.Level3) {
 		now, err := o.term.ReadClusterTime()
 		if err != nil {
 			return err

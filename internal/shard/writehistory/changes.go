@@ -60,7 +60,8 @@ func (h *History) FindChanges(query *Query) []Change {
 	search := changeSearch{history: h, query: query, lastPutTime: -1}
 	for index, key := range query.Keys {
 		search.addKey(index, hashKey(key))
-		search.addChanges(TombstoneLog, NewSlideResult(key).keyHash)
+		slideTombstone, _ := search.addChanges(TombstoneLog, NewSlideResult(key).keyHash)
+		search.addDeletedPuts(slideTombstone)
 	}
 	summarized := h.summary.putTimes.findLastPosition(search.lastPutTime)
 	summarized = getLaterPosition(summarized, search.summarized)
@@ -86,12 +87,19 @@ func (s *changeSearch) addKey(index int, keyHash uint64) {
 	}
 	summary := &s.history.summary
 	s.start, s.summarized = summary.start, getLaterPosition(s.summarized, summary.slideFloors[getSlideHash(keyHash)])
+	s.addDeletedPuts(lastTombstone)
 	// The index entry shows the key's last summarized put only if no later change has replaced it.
 	if s.query.Entries == nil || getLaterPosition(lastPut, lastTombstone).IsAfter(summary.floors[PutLog]) {
 		s.summarized = getLaterPosition(s.summarized, summary.floors[PutLog])
 	} else if entry := s.query.Entries[index]; entry.Exists {
 		s.lastPutTime = max(s.lastPutTime, time.Duration(entry.ModifiedAt)*time.Millisecond)
 	}
+}
+
+// addDeletedPuts covers the summarized puts whose index entry the delete at tombstone may have removed.
+func (s *changeSearch) addDeletedPuts(tombstone Position) {
+	bound := slices.MinFunc([]Position{tombstone, s.history.summary.floors[PutLog]}, Position.Compare)
+	s.summarized = getLaterPosition(s.summarized, bound)
 }
 
 // addChanges visits the changes of a key in log, newest first, and returns the position of the newest.
