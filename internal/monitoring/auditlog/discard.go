@@ -24,7 +24,7 @@ import (
 const (
 	replaceTimeout = 30 * time.Second
 	// replaceConcurrency is the number of batches that are replaced at a time. A failed read takes the client's whole timeout.
-	replaceConcurrency = 64
+	replaceConcurrency = 256
 )
 
 type replacement struct {
