@@ -148,9 +148,7 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 	for _, bucket := range current.Buckets {
 		output.writeGauge("cluster_bucket_tiles", "Objects of a bucket.", float64(bucket.TileCount), "bucket", bucket.Name)
 		output.writeGauge("cluster_bucket_bytes", "Contents of the objects of a bucket.", float64(bucket.Bytes), "bucket", bucket.Name)
-		if bucket.Quota.IsSet() {
-			output.writeGauge("cluster_bucket_quota_ratio", "Used share of a bucket's quota.", bucket.GetQuotaRatio(), "bucket", bucket.Name)
-		}
+		output.writeGauge("cluster_bucket_quota_ratio", "Used share of a bucket's quota, or 0.", bucket.GetQuotaRatio(), "bucket", bucket.Name)
 	}
 	if current.AuditLogBytes != nil {
 		output.writeGauge("cluster_audit_log_bytes", "Size of the audit log.", float64(*current.AuditLogBytes))
