@@ -138,5 +138,6 @@ for timeouts of 3 s and 1 s. The machine was shared, so the capacity varied by h
 The first requests to finish after a pause hid the stall from those that were still in the kernel, hence the last row.
 Reads count as slow only while the [latency probes](slow-nodes.md) queue too. Otherwise an overload of the disks by one job would refuse viewers at the gateway.
 
-**Open.** The target of 10 s is met in three of four runs. Three attempts offer 1.8 times the capacity, so what remains is probably the cost of a refusal and of a new connection, which was not lowered.
+**Open.** By the script's rule, the four runs took 15, 10, 10 and 18 s, so the target of 10 s is missed. With a `net/http` caller on a busier machine, 42% of the puts
+succeeded from 5 to 15 s after the pause, and 96% in the next 10 s. Three attempts offer 1.8 times the capacity, so what remains is probably the cost of a refusal and of a new connection, which was not lowered.
 The same cost keeps S3 below 90% of its capacity at twice the load; that was not measured again. The limiter is not in the simulation, which has no HTTP server.

@@ -33,7 +33,7 @@ Devices are timed by their own node, below the disk scheduler's queue, and compa
 - A late probe raised the rate also without load, so on a busy machine the probes of an idle cluster sustained each other: 0.72 against 0.43 cores for 60 nodes.
 - An early heartbeat after the third late probe showed no gain in four runs on a busy machine, and was not kept.
 - A device's latency includes the wait for a processor. On a saturated machine, a control cluster demoted a node for an SSD of 13 ms against 1.6 ms. Late timers now veto that verdict;
-  only the model has tested this. It was the only false verdict in 25 pairs of clusters.
+  only the model has tested this. It was the only false verdict in 30 pairs of clusters.
 - Dropping the demotion while the node is `down`: its observers then forgot their failed probes, and a flapping link never became `flapping`.
 - The first evidence named the link for a starved processor, because the slow node's own heartbeat was older than the verdict. It is now replaced once, after 5 s.
 
@@ -53,9 +53,22 @@ Devices are timed by their own node, below the disk scheduler's queue, and compa
 
 No request of these runs failed. One hot slide demoted none of ten nodes with a core each, at 106,000 GETs, 553,000 batched reads or 11,000 puts a second.
 
+At the whole peak share (d0069705, without a repair, one run each, load average of 50 or more at the start):
+
+| Fault | Put; viewport | Longest request, s | Failed |
+|---|---|---|---|
+| A tenth of a core | 1.1; 1.2 | 0.6 | 0 |
+| 5% loss | 1.0; 1.3 | 1.0 | 0 |
+| Flapping link | 0.9; 1.3 | 3.8 | 3,157, and 3,192 in the control: both stalled for seconds |
+| 10 Mbit/s | 1.1; 1.3 | 3.6 | 0 |
+| Slow SSD | 1.1; 1.7 | 0.5 | 0 |
+| Slow hard disk | 0.6; 0.7, with a disturbed control | 0.6 | 0 |
+
 ## Open
 
 - Until the verdict, requests to a node with a slow link or processor wait longer than the 1.5 s of a failover.
+- `TestSlowNodeIsNamedAndAvoided/flapping_link_of_node_1` failed at 9d76202f, and passes with later schedules without a fix. After 30 s the node was demoted and avoided, but still
+  named `slow` and not `flapping`. Probably an outage of 2 s fails only one of the large probes, of which that verdict needs five. The outages that the latency probes see could count too.
 - A node that is faulty and also 1.5 times as busy as the median one is not demoted. Neither is one whose delays stay below 32 ms.
 - If all nodes are overloaded, a slow one stands out later. On a machine on which the control's p99 exceeded 1 s, the verdict took 7 s, and 237 requests failed. In another such run,
   with an unmerged build, `status` named a 10 Mbit/s link after 13 s, and 1,373 failed. The thresholds of 1 s and 2 s were added for that, without a measurement.
