@@ -228,3 +228,16 @@ Not done:
 - A recovery with an SSD copy from before the finalization kept level 3, in one run. A loss before the map's next checkpoint was not tried.
 - Seen: `bucket set --quota 0.4B` removes the quota, and prints that.
 - The checker's reader of the change feed requires events only for puts, and not for deletes.
+
+## Failures at 9d76202f that later schedules hide
+
+None was diagnosed or fixed. Each repeats at that commit.
+
+- `TestRandomFaults`, seed 123: after wipes and an address swap, a node stays refused with "the capacity disks belong to node 1".
+- `TestFullClusterRecoversFromLostDisks`, seed 1: a full cluster stays degraded for over 2 minutes.
+- `TestRepairLeavesTheReserveOfANodeThatHasLostCapacity`: no chunk was repaired. `TestFullClusterShrinksAfterScatteredDeletes`, seed 2: the drain was refused.
+- `TestSlowNodeIsNamedAndAvoided`: a flapping node is avoided, but labelled slow.
+
+A CI run of 2d407968 hung for 90 minutes, in a step that its output did not name: one of the Python, module, client, browser or deployment tests.
+17 further Python runs and 18 runs of module, client and deployment steps did not repeat it. Steps now have a timeout, and a hung Python test prints its stacks.
+`bucket set --quota 0.4B` rounds to no quota.
