@@ -99,7 +99,7 @@ func (x *SlideIndexer) advanceSweep(sweep *indexSweep, delay time.Duration) erro
 	limits, err := x.relocator.chooseStripeLimits(device.CauseSeal)
 	if err != nil {
 		sweep.hasSkipped, sweep.isFinished = true, true
-		return nil //nolint:nilerr // The sealer reports that no stripe can be written.
+		return nil // The sealer reports that no stripe can be written.
 	}
 	plan := indexPlan{
 		indexSweep: sweep, idleSince: now.Timestamp.Add(-delay).UnixMilli(),

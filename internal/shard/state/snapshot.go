@@ -123,11 +123,12 @@ type deadRecordChecker struct {
 }
 
 func (d *deadRecordChecker) isDead(stored tileindex.StoredRecord) bool {
-	if stored.IsEntry() {
+	switch {
+	case stored.IsEntry():
 		return stored.DescribesDeadTile(d.index, d.target.Matches)
-	} else if stored.IsSlideRecord() {
+	case stored.IsSlideRecord():
 		return stored.HasDeadName(d.index, d.target.HasName)
-	} else if stored.IsBlockRecord() {
+	case stored.IsBlockRecord():
 		return d.target.HasName(stored.GetBlockLocality()) && d.isOutdated(stored)
 	}
 	switch stored.Key[0] {
