@@ -18,6 +18,8 @@ Seven nodes, whose kills lose unsynced writes. "Before its merge" is a commit of
 | ce663fa7, before its merge | Change feed, 48 shards | 1.2 million | 0 violations. An event follows each of 108,482 puts, and the 1,224 completed slides lack no tile in the reads that succeeded. |
 | a1d63b43 | Slide index, 12 kinds of faults, 34 shards; 33,144 tiles indexed | 2.3 million | 0 violations |
 | a1d63b43 | Upgrades, rollbacks and finalization beside 6ff2f6d9, without `sdk` and `large`; 46,304 tiles indexed | 3.2 million | 0 violations |
+| d0069705 | Slide index, 12 kinds of faults, and abandoned writes behind a proxy | 2.9 million | 0 violations |
+| b381ea58 | The same, on the frozen main | 2.1 million | 0 violations |
 
 ## Scripted checks
 
