@@ -233,7 +233,6 @@ Not done:
 
 None was diagnosed or fixed. Each repeats at that commit.
 
-- `TestRandomFaults`, seed 123: after wipes and an address swap, a node stays refused with "the capacity disks belong to node 1".
 - `TestFullClusterRecoversFromLostDisks`, seed 1: a full cluster stays degraded for over 2 minutes.
 - `TestRepairLeavesTheReserveOfANodeThatHasLostCapacity`: no chunk was repaired. `TestFullClusterShrinksAfterScatteredDeletes`, seed 2: the drain was refused.
 - `TestSlowNodeIsNamedAndAvoided`: a flapping node is avoided, but labelled slow.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/node"
 	"stripeseal/internal/storage/chunkstore"
@@ -141,6 +142,16 @@ func (m *Machine) AttachCapacityDisks() (disks []node.CapacityDisk) {
 		}})
 	}
 	return disks
+}
+
+// FindDiskOwner returns the node in the labels of the capacity disks, or 0. It blocks the cluster's main process.
+func (m *Machine) FindDiskOwner() clustermap.NodeID {
+	var configs []chunkstore.DiskConfig
+	for _, disk := range m.CapacityDisks {
+		configs = append(configs, chunkstore.DiskConfig{Disk: disk.Clone().Attach(m.cluster.Main), FileName: CapacityFileName})
+	}
+	_, id, _ := chunkstore.NewScanner(m.cluster.Main, configs).FindOwner()
+	return id
 }
 
 // StartReload makes a node that serves apply CapacityDisks and IsFirstDiskDraining, in the background.

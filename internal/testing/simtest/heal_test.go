@@ -37,6 +37,7 @@ func (n *round) healAll() {
 	n.Sleep(10 * time.Millisecond)
 	n.restartMachines()
 	isHealthy := func(current *status.Status) bool {
+		n.eraseRefusedDisks(current)
 		return !n.reopenFailedDisks() && (current.Health == status.HealthOK || n.isFull && current.IsFullyRedundant)
 	}
 	n.WaitForStatus("health ok", 2*time.Minute, isHealthy)
@@ -64,6 +65,24 @@ func (n *round) destroyDrainedMachines() {
 	for _, member := range n.GetStatus().Nodes {
 		if machine := n.Machines[slices.Index(n.GetAddresses(), member.Address)]; member.IsDrained && member.IsReachable && machine.IsRunning() {
 			n.logEvent("destroy the drained %s", machine.Address)
+			machine.Destroy()
+			machine.Start()
+		}
+	}
+}
+
+// eraseRefusedDisks does what a node asks of its operator if it has an empty SSD, and another machine has taken the ID in
+// the labels of its capacity disks. The wipe of that SSD has already counted as a loss.
+func (r *trial) eraseRefusedDisks(current *status.Status) {
+	for _, machine := range r.Machines {
+		if !machine.IsRunning() || machine.Node != nil || !r.getState(machine).hasNewAddress || len(machine.SetAside) > 0 {
+			continue
+		}
+		ownerID := machine.FindDiskOwner()
+		if slices.ContainsFunc(current.Nodes, func(member status.Node) bool {
+			return member.ID == ownerID && member.IsReachable && member.Address != machine.Address
+		}) {
+			r.logEvent("erase the refused disks of %s", machine.Address)
 			machine.Destroy()
 			machine.Start()
 		}

@@ -37,3 +37,31 @@ func TestNodeWithAReassignedIDRejoinsAsTheFifth(t *testing.T) {
 		r.checkHistory()
 	})
 }
+
+// Without its SSD, the former owner cannot show that its disks are not those of the running node.
+func TestDisksWithAReassignedIDAndAnEmptySSDAreKeptUntilErased(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 7}, func(r *trial) {
+		r.uploadSlides(3)
+		r.Sleep(5 * time.Second)
+		formerOwner, replaced, id := r.Machines[0], r.Machines[6], r.Machines[0].FindDiskOwner()
+		formerOwner.Kill()
+		formerOwner.WipeSSD()
+		replaced.Destroy()
+		formerOwner.Address, replaced.Address = replaced.Address, formerOwner.Address
+		r.getState(formerOwner).hasNewAddress = true
+		replaced.Start()
+		r.WaitForStatus("the join of the empty machine", time.Minute, func(*status.Status) bool { return replaced.Node != nil })
+		formerOwner.Start()
+		r.Sleep(15 * time.Second)
+		if formerOwner.Node != nil || formerOwner.FindDiskOwner() != id || replaced.FindDiskOwner() != id {
+			r.Fatalf("expected the former owner to wait with disks of node %d", id)
+		}
+		r.eraseRefusedDisks(r.GetStatus())
+		r.WaitForStatus("health ok with the erased machine", time.Minute, func(current *status.Status) bool {
+			return formerOwner.Node != nil && current.Health == status.HealthOK
+		})
+		r.readAll()
+		r.checkHistory()
+	})
+}
