@@ -25,7 +25,7 @@ import (
 
 // Limits of large objects.
 const (
-	MaxObjectSize = 1 << 40
+	MaxObjectSize = tile.MaxObjectSize
 	MaxPartCount  = 10_000
 	// MinPartSize applies to every part but the last.
 	MinPartSize = 5 << 20

@@ -12,11 +12,12 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/heap"
+	"stripeseal/internal/base/tlsconfig"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
-	"stripeseal/internal/node"
 	"stripeseal/internal/tools/bench"
 	"stripeseal/internal/tools/bench/target"
+	"stripeseal/internal/tools/command"
 	"stripeseal/internal/tools/localcluster"
 	"stripeseal/internal/transport/rawsocket"
 )
@@ -117,7 +118,7 @@ func (c *benchCommand) openTarget(ctx context.Context, keys keyPair) (store targ
 func (c *benchCommand) openS3(ctx context.Context, keys keyPair) (_ *target.S3, err error) {
 	config := target.S3Config{
 		Endpoints: c.Endpoints, Bucket: c.Bucket, Region: c.Region, Timeout: c.S3Timeout, RetryCount: int(c.S3Retries),
-		AccessKey: os.Getenv(accessKeyVariable), SecretKey: os.Getenv(secretKeyVariable),
+		AccessKey: os.Getenv(command.AccessKeyVariable), SecretKey: os.Getenv(command.SecretKeyVariable),
 	}
 	if c.Directory != "" {
 		cluster, err := localcluster.Load(c.Directory)
@@ -128,9 +129,9 @@ func (c *benchCommand) openS3(ctx context.Context, keys keyPair) (_ *target.S3, 
 	}
 	config.AccessKey, config.SecretKey = cmp.Or(keys.accessKey, config.AccessKey), cmp.Or(keys.secretKey, config.SecretKey)
 	if config.AccessKey == "" || config.SecretKey == "" {
-		return nil, fmt.Errorf("S3 without --dir requires the environment variables %s and %s", accessKeyVariable, secretKeyVariable)
+		return nil, fmt.Errorf("S3 without --dir requires the environment variables %s and %s", command.AccessKeyVariable, command.SecretKeyVariable)
 	}
-	if config.TLS, err = node.LoadClientTLS(c.TLSCA); err != nil {
+	if config.TLS, err = tlsconfig.LoadClient(c.TLSCA); err != nil {
 		return nil, err
 	}
 	if len(c.Endpoints) == 0 {

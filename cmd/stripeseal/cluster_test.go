@@ -17,6 +17,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/command"
 	"stripeseal/internal/tools/localcluster"
 )
 
@@ -131,7 +132,7 @@ func TestForegroundClusterServesAdminCommandsAndStopsOnInterrupt(t *testing.T) {
 		t.Fatalf("the first line is %q with error %v", firstLine, err)
 	}
 	created := requireSuccess(t, "credential", "create", "--dir", directory, "--verbs", "read,list", "--bucket", "slides")
-	accessKey := strings.TrimPrefix(strings.Fields(created)[0], accessKeyVariable+"=")
+	accessKey := strings.TrimPrefix(strings.Fields(created)[0], command.AccessKeyVariable+"=")
 	if listed := requireSuccess(t, "credential", "list", "--dir", directory); !strings.Contains(listed, accessKey+"  read,list") {
 		t.Errorf("the list lacks %s:\n%s", accessKey, listed)
 	}

@@ -9,18 +9,18 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tlsconfig"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
+	"stripeseal/internal/tools/command"
 	"stripeseal/internal/tools/localcluster"
 	"stripeseal/internal/transport/rpc"
 )
 
 const (
-	addressVariable   = "STRIPESEAL_ADDRESS"
-	caFileVariable    = "STRIPESEAL_CA_FILE"
-	accessKeyVariable = "STRIPESEAL_ACCESS_KEY"
-	secretKeyVariable = "STRIPESEAL_SECRET_KEY"
+	addressVariable = "STRIPESEAL_ADDRESS"
+	caFileVariable  = "STRIPESEAL_CA_FILE"
 )
 
 // connectionFlags selects the cluster of a command. Embed it with the tag `embed:""`.
@@ -40,7 +40,7 @@ func (f *connectionFlags) getClientConfig() (client.Config, error) {
 		}
 		return cluster.GetClientConfig(), nil
 	}
-	config := client.Config{Addresses: f.Addresses, AccessKey: os.Getenv(accessKeyVariable), SecretKey: os.Getenv(secretKeyVariable)}
+	config := client.Config{Addresses: f.Addresses, AccessKey: os.Getenv(command.AccessKeyVariable), SecretKey: os.Getenv(command.SecretKeyVariable)}
 	if len(config.Addresses) == 0 {
 		if os.Getenv(addressVariable) == "" {
 			return config, fmt.Errorf("one of --dir, --address or %s is required", addressVariable)
@@ -48,10 +48,10 @@ func (f *connectionFlags) getClientConfig() (client.Config, error) {
 		config.Addresses = strings.Split(os.Getenv(addressVariable), ",")
 	}
 	if config.AccessKey == "" || config.SecretKey == "" {
-		return config, fmt.Errorf("--address requires the environment variables %s and %s", accessKeyVariable, secretKeyVariable)
+		return config, fmt.Errorf("--address requires the environment variables %s and %s", command.AccessKeyVariable, command.SecretKeyVariable)
 	}
 	var err error
-	config.TLS, err = node.LoadClientTLS(f.TLSCA)
+	config.TLS, err = tlsconfig.LoadClient(f.TLSCA)
 	return config, err
 }
 

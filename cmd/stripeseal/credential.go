@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/tools/command"
 )
 
 type credentialCommand struct {
@@ -22,7 +23,7 @@ type credentialCommand struct {
 
 // formatKeys returns the lines of an environment file.
 func formatKeys(accessKey, secretKey string) string {
-	return fmt.Sprintf("%s=%s\n%s=%s\n", accessKeyVariable, accessKey, secretKeyVariable, secretKey)
+	return fmt.Sprintf("%s=%s\n%s=%s\n", command.AccessKeyVariable, accessKey, command.SecretKeyVariable, secretKey)
 }
 
 type credentialCreateCommand struct {

@@ -10,6 +10,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/testing/clustertest"
 	"stripeseal/internal/tools/bench/target"
+	"stripeseal/internal/tools/command"
 	"stripeseal/internal/tools/localcluster"
 )
 
@@ -39,7 +40,7 @@ func TestReadsBeyondTheRateGetSlowDown(t *testing.T) {
 	requireFailure(t, "read rate is -1", append(create, "--read-rate=-1")...)
 	requireFailure(t, "--read-class must be one of", append(create, "--read-class", "fast")...)
 	keys := strings.Fields(requireSuccess(t, append(create, "--read-class", "bulk", "--read-rate", "2")...))
-	limited := openS3(strings.TrimPrefix(keys[0], accessKeyVariable+"="), strings.TrimPrefix(keys[1], secretKeyVariable+"="))
+	limited := openS3(strings.TrimPrefix(keys[0], command.AccessKeyVariable+"="), strings.TrimPrefix(keys[1], command.SecretKeyVariable+"="))
 	if listed := requireSuccess(t, "credential", "list", "--dir", directory); !strings.Contains(strings.Join(strings.Fields(listed), " "), "bulk 2/s") {
 		t.Errorf("the list lacks the class and the rate:\n%s", listed)
 	}

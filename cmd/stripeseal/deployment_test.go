@@ -15,8 +15,9 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/node"
+	"stripeseal/internal/base/tlsconfig"
 	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/command"
 	"stripeseal/internal/tools/localcluster"
 )
 
@@ -57,7 +58,7 @@ func waitForStatusCode(t *testing.T, expected int, tlsConfig *tls.Config, url st
 
 // parseKeys returns the access key and the secret key in the text of an environment file.
 func parseKeys(text string) []string {
-	return regexp.MustCompile(accessKeyVariable + `=(\w+)\n` + secretKeyVariable + `=(\w+)`).FindStringSubmatch(text)[1:]
+	return regexp.MustCompile(command.AccessKeyVariable + `=(\w+)\n` + command.SecretKeyVariable + `=(\w+)`).FindStringSubmatch(text)[1:]
 }
 
 // startJoinedNode runs join and then the node, and returns the URL of its probes.
@@ -90,7 +91,7 @@ func TestInitAndJoinCreateAClusterWithMutualTLS(t *testing.T) {
 	for index, address := range addresses[:bootstrapNodeCount] {
 		urls = append(urls, startJoinedNode(t, readText(t, filepath.Join(directory, "tokens", address)), basePort+2*index+1))
 	}
-	tlsConfig, err := node.LoadClientTLS(filepath.Join(directory, "ca.crt"))
+	tlsConfig, err := tlsconfig.LoadClient(filepath.Join(directory, "ca.crt"))
 	requireNoError(t, err)
 	waitForStatusCode(t, http.StatusOK, tlsConfig, urls[0]+"live")
 	waitForStatusCode(t, http.StatusServiceUnavailable, tlsConfig, urls[0]+"ready")

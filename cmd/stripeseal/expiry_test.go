@@ -9,6 +9,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/command"
 	"stripeseal/internal/tools/localcluster"
 )
 
@@ -17,7 +18,7 @@ func createCredential(t *testing.T, cluster *localcluster.Cluster, flags ...stri
 	t.Helper()
 	keys := strings.Fields(requireSuccess(t, append([]string{"credential", "create", "--dir", cluster.Options.Directory}, flags...)...))
 	config := cluster.GetClientConfig()
-	config.AccessKey, config.SecretKey = strings.TrimPrefix(keys[0], accessKeyVariable+"="), strings.TrimPrefix(keys[1], secretKeyVariable+"=")
+	config.AccessKey, config.SecretKey = strings.TrimPrefix(keys[0], command.AccessKeyVariable+"="), strings.TrimPrefix(keys[1], command.SecretKeyVariable+"=")
 	return config
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"stripeseal/client"
+	"stripeseal/internal/tools/progress"
 	"stripeseal/internal/tools/transfer"
 )
 
@@ -16,11 +17,11 @@ type exportCommand struct {
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	return c.runTransfer(ctx, transferWords{"exported", "files"}, func(connection *client.Client, observer transfer.Observer) (_ transfer.Summary, err error) {
+	return c.runTransfer(ctx, progress.Words{Verb: "exported", Noun: "files"}, func(connection *client.Client, observer progress.Observer) (_ progress.Summary, err error) {
 		source := c.Source
 		if !c.KeepsName {
 			if source, err = transfer.ResolveExportSource(ctx, connection, source); err != nil {
-				return transfer.Summary{}, err
+				return progress.Summary{}, err
 			}
 		}
 		if c.Merges {

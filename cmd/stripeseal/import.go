@@ -9,9 +9,10 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tlsconfig"
 	"stripeseal/internal/cluster/recovery"
-	"stripeseal/internal/node"
-	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/s3client"
 	"stripeseal/internal/tools/transfer"
 )
 
@@ -49,7 +50,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if len(c.SourceEndpoints) > 0 || c.Partition.Count > 0 || c.PartitionDepth != 0 || c.OverwriteNewer || c.Delete || c.OpaqueETags || c.DryRun {
 		return fmt.Errorf("the source %q is a directory, but a flag is for a source of the form s3://BUCKET[/PREFIX]", c.Source)
 	}
-	return c.runTransfer(ctx, transferWords{"imported", "files"}, func(connection *client.Client, observer transfer.Observer) (transfer.Summary, error) {
+	return c.runTransfer(ctx, progress.Words{Verb: "imported", Noun: "files"}, func(connection *client.Client, observer progress.Observer) (progress.Summary, error) {
 		return transfer.Import(ctx, connection, c.Source, c.Destination, observer)
 	})
 }
@@ -70,26 +71,26 @@ func (c *importCommand) importBucket(ctx context.Context, location string) (err 
 		return err
 	}
 	defer job.Source.Close()
-	words := transferWords{"imported", "tiles"}
+	words := progress.Words{Verb: "imported", Noun: "tiles"}
 	if c.DryRun {
-		words.verb = "dry run: imported"
+		words.Verb = "dry run: imported"
 		job.OnDryRun = func(action, key string) { fmt.Printf("%s %q\n", action, key) }
 	}
-	return c.runTransfer(ctx, words, func(connection *client.Client, observer transfer.Observer) (transfer.Summary, error) {
+	return c.runTransfer(ctx, words, func(connection *client.Client, observer progress.Observer) (progress.Summary, error) {
 		return transfer.ImportBucket(ctx, connection, job, observer)
 	})
 }
 
-func (f *sourceFlags) openBucket(name string) (_ *s3source.Bucket, err error) {
-	config := s3source.Config{
+func (f *sourceFlags) openBucket(name string) (_ *s3client.Bucket, err error) {
+	config := s3client.Config{
 		Endpoints: f.SourceEndpoints, Region: f.SourceRegion, Bucket: name, Timeout: f.SourceTimeout,
 		AccessKey: os.Getenv(sourceAccessKeyVariable), SecretKey: os.Getenv(sourceSecretKeyVariable), SessionToken: os.Getenv(sourceSessionTokenVariable),
 	}
 	if len(config.Endpoints) == 0 || config.AccessKey == "" || config.SecretKey == "" {
 		return nil, fmt.Errorf("an s3:// source requires --source-endpoint and the environment variables %s and %s", sourceAccessKeyVariable, sourceSecretKeyVariable)
 	}
-	if config.TLS, err = node.LoadClientTLS(f.SourceCA); err != nil {
+	if config.TLS, err = tlsconfig.LoadClient(f.SourceCA); err != nil {
 		return nil, err
 	}
-	return s3source.NewBucket(config)
+	return s3client.NewBucket(config)
 }

@@ -10,7 +10,8 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/testing/clustertest"
 	"stripeseal/internal/tools/localcluster"
-	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/s3client"
 	"stripeseal/internal/tools/transfer"
 )
 
@@ -33,13 +34,13 @@ func TestBackupKeepsAttributesThatHeadersCannotHold(t *testing.T) {
 			expected[key] = attributes
 		}
 	}
-	source, err := s3source.NewBucket(s3source.Config{
+	source, err := s3client.NewBucket(s3client.Config{
 		Endpoints: []string{cluster.Nodes[0].S3Endpoint}, Region: "any", Bucket: "slides", AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey, Timeout: time.Minute,
 	})
 	requireNoError(t, err)
 	defer source.Close()
 	job := transfer.BucketImport{Source: source, SourceLocation: transfer.Location{Bucket: "slides"}, Destination: transfer.Location{Bucket: "backup"}, RequestCount: 4}
-	_, err = transfer.ImportBucket(ctx, store, job, transfer.Observer{OnProgress: func(transfer.Summary) {}, OnFailure: func(key string, err error) { t.Errorf("%s: %v", key, err) }})
+	_, err = transfer.ImportBucket(ctx, store, job, progress.Observer{OnProgress: func(progress.Summary) {}, OnFailure: func(key string, err error) { t.Errorf("%s: %v", key, err) }})
 	requireNoError(t, err)
 	for key, attributes := range expected {
 		if info, err := store.Head(ctx, "backup", key); err != nil || !reflect.DeepEqual(info.Attributes, attributes) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"stripeseal/client"
+	"stripeseal/internal/tools/command"
 )
 
 func TestCreateOnlyImportContinuesAfterAConflict(t *testing.T) {
@@ -21,8 +22,8 @@ func TestCreateOnlyImportContinuesAfterAConflict(t *testing.T) {
 	scanner := createCredential(t, cluster, "--verbs", "read,list,create,admin")
 	t.Setenv(sourceAccessKeyVariable, cluster.AccessKey)
 	t.Setenv(sourceSecretKeyVariable, cluster.SecretKey)
-	t.Setenv(accessKeyVariable, scanner.AccessKey)
-	t.Setenv(secretKeyVariable, scanner.SecretKey)
+	t.Setenv(command.AccessKeyVariable, scanner.AccessKey)
+	t.Setenv(command.SecretKeyVariable, scanner.SecretKey)
 	for prefix, source := range map[string][]string{
 		"files/":   {directory},
 		"objects/": {"--source-endpoint", cluster.Nodes[0].S3Endpoint, "--overwrite-newer", "s3://source"},

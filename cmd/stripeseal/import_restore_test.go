@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"stripeseal/client"
+	"stripeseal/internal/tools/command"
 )
 
 // An unreadable tile keeps its size, ETag and time, so a comparison of those takes it for up to date.
@@ -20,8 +21,8 @@ func TestImportRestoresUnreadableTiles(t *testing.T) {
 	scoped := createCredential(t, cluster, "--verbs", "read,list,write,import", "--bucket", "slides")
 	t.Setenv(sourceAccessKeyVariable, backupCluster.AccessKey)
 	t.Setenv(sourceSecretKeyVariable, backupCluster.SecretKey)
-	t.Setenv(accessKeyVariable, scoped.AccessKey)
-	t.Setenv(secretKeyVariable, scoped.SecretKey)
+	t.Setenv(command.AccessKeyVariable, scoped.AccessKey)
+	t.Setenv(command.SecretKeyVariable, scoped.SecretKey)
 	addresses := strings.Join(scoped.Addresses, ",")
 	arguments := []string{"import", "--address", addresses, "s3://slides", "slides", "--source-endpoint", backupCluster.Nodes[0].S3Endpoint}
 	runDataCommand(t, 0, arguments...)

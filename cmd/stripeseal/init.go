@@ -19,6 +19,7 @@ import (
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
+	"stripeseal/internal/tools/command"
 	"stripeseal/internal/transport/authority"
 	"stripeseal/internal/transport/rpc"
 )
@@ -33,7 +34,7 @@ type initCommand struct {
 }
 
 func (c *initCommand) Help() string {
-	return "The first credential is read from " + accessKeyVariable + " and " + secretKeyVariable + ", or generated. " +
+	return "The first credential is read from " + command.AccessKeyVariable + " and " + command.SecretKeyVariable + ", or generated. " +
 		"If the nodes already form a cluster, init changes nothing, so it can be repeated after an interruption."
 }
 
@@ -49,7 +50,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 	}
 	defer endpoint.Close()
 	accessKey, secretKey, err := c.bootstrapCluster(ctx, endpoint, cmp.Or(config.ClusterID, rand.Text()), config.Seeds)
-	if err == nil && secretKey != os.Getenv(secretKeyVariable) {
+	if err == nil && secretKey != os.Getenv(command.SecretKeyVariable) {
 		fmt.Print(formatKeys(accessKey, secretKey))
 	}
 	return err
@@ -63,7 +64,7 @@ func (c *initCommand) bootstrapCluster(ctx context.Context, endpoint *rpc.Endpoi
 			ChunkSize: control.RaiseChunkSize(int(c.ChunkSize)), RepairDelay: c.RepairDelay, ReclaimTime: c.ReclaimTime,
 			SlideIndexDelay: c.SlideIndexDelay,
 		},
-		AccessKey: os.Getenv(accessKeyVariable), SecretKey: os.Getenv(secretKeyVariable),
+		AccessKey: os.Getenv(command.AccessKeyVariable), SecretKey: os.Getenv(command.SecretKeyVariable),
 	}
 	if len(options.Addresses) == 0 {
 		options.Addresses = seeds

@@ -10,6 +10,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/gateway/s3"
+	"stripeseal/internal/gateway/viewertoken"
 	"stripeseal/internal/testing/clustertest"
 	"stripeseal/internal/tools/localcluster"
 )
@@ -34,7 +35,7 @@ func TestRevocationEndsALargeRead(t *testing.T) {
 	// createCredential returns the access key, and a URL of the object with a token.
 	createCredential := func() (accessKey, url string) {
 		keys := parseKeys(runDataCommand(t, 0, "credential", "create", "--dir", directory, "--verbs", "read,list"))
-		token := s3.Token{AccessKey: keys[0], Bucket: "slides", ExpiresAt: time.Now().Add(time.Hour)}.Sign(keys[1])
+		token := viewertoken.Token{AccessKey: keys[0], Bucket: "slides", ExpiresAt: time.Now().Add(time.Hour)}.Sign(keys[1])
 		return keys[0], cluster.Nodes[0].S3Endpoint + "/slides/slide.tiff?" + s3.TokenParameter + "=" + token
 	}
 

@@ -20,6 +20,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/command"
 	"stripeseal/internal/tools/localcluster"
 )
 
@@ -121,7 +122,7 @@ func TestLegalHoldAndCreateOnlyCredentialThroughS3(t *testing.T) {
 	requireNoError(t, errors.Join(err, admin.putObject("source", "copied")))
 
 	keys := strings.Fields(requireSuccess(t, "credential", "create", "--dir", directory, "--verbs", "create,read"))
-	scanner := newS3Writer(t, cluster, strings.TrimPrefix(keys[0], accessKeyVariable+"="), strings.TrimPrefix(keys[1], secretKeyVariable+"="))
+	scanner := newS3Writer(t, cluster, strings.TrimPrefix(keys[0], command.AccessKeyVariable+"="), strings.TrimPrefix(keys[1], command.SecretKeyVariable+"="))
 	scanner.requireImmutable("scans/", "may only create")
 	requireNoError(t, admin.putObject("scans/put", "corrected"))
 

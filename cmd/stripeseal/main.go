@@ -2,22 +2,16 @@
 package main
 
 import (
-	"context"
-	"os"
-	"os/signal"
-	"syscall"
-	"unicode/utf8"
-
-	"github.com/alecthomas/kong"
+	"stripeseal/internal/tools/command"
 )
 
-// commandLine lists the commands. A Run method may take a context.Context, which is canceled by
-// the first SIGINT or SIGTERM. Size flags have the type bytesize.Size.
+// commandLine lists the commands. Size flags have the type bytesize.Size.
 type commandLine struct {
 	Demo       demoCommand       `cmd:"" help:"Start a temporary cluster, store slides, kill two nodes and verify every tile."`
 	Cluster    clusterCommand    `cmd:"" help:"Run a cluster on this machine."`
 	Status     statusCommand     `cmd:"" help:"Show the cluster's health and counters."`
 	Wear       wearCommand       `cmd:"" help:"Show the bytes written to and read from each drive."`
+	Upload     command.Upload    `cmd:"" help:"Upload and complete a scanner's slides through the S3 port."`
 	Import     importCommand     `cmd:"" help:"Copy a directory tree, or a bucket of another S3 store, into a bucket."`
 	Export     exportCommand     `cmd:"" help:"Copy a bucket or prefix to a directory."`
 	Delete     deleteCommand     `cmd:"" help:"Delete a study, a directory or all tiles of a bucket."`
@@ -40,24 +34,7 @@ type commandLine struct {
 	Credential credentialCommand `cmd:"" help:"Create, list and revoke credentials."`
 	Token      tokenCommand      `cmd:"" help:"Print a token that lets a viewer read one prefix."`
 	Inspect    inspectCommand    `cmd:"" help:"Show the contents of a journal, a capacity disk or a segment."`
-	Version    versionCommand    `cmd:"" help:"Print the version."`
+	Version    command.Version   `cmd:"" help:"Print the version."`
 }
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// A second signal has its default effect.
-	context.AfterFunc(ctx, stop)
-	command := kong.Parse(&commandLine{},
-		kong.Name("stripeseal"),
-		kong.Description("A distributed store for small image tiles, with low write amplification."),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)),
-	)
-	// The parser replaces invalid bytes, so the command would act on another key or path.
-	for _, argument := range os.Args[1:] {
-		if !utf8.ValidString(argument) {
-			command.Fatalf("the argument %q is not valid UTF-8", argument)
-		}
-	}
-	command.FatalIfErrorf(command.Run())
-}
+func main() { command.RunCommandLine(&commandLine{}) }

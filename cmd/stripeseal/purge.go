@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"stripeseal/client"
+	"stripeseal/internal/tools/progress"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -67,7 +68,7 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 	case err != nil && len(results[0].PendingNodes) == 0:
 		return fmt.Errorf("purge %s in the bucket %q: %w", description, c.Bucket, err)
 	case err != nil:
-		fmt.Fprintln(os.Stderr, "note: the purge has stopped early, while nodes are down:", replaceControls(err.Error()))
+		fmt.Fprintln(os.Stderr, "note: the purge has stopped early, while nodes are down:", progress.ReplaceControls(err.Error()))
 	}
 	var firstErr error
 	for index, prefix := range prefixes {
@@ -113,7 +114,7 @@ func (c *purgeCommand) printResult(
 		matchErr = c.checkSelectionKnown(ctx, connection)
 	}
 	if matchErr != nil {
-		fmt.Fprintf(c.getNoteOutput(), "warning: check the spelling of %q: %s. No node holds a deleted tile with this prefix in the bucket %q now.\n", c.Prefix, replaceControls(matchErr.Error()), c.Bucket)
+		fmt.Fprintf(c.getNoteOutput(), "warning: check the spelling of %q: %s. No node holds a deleted tile with this prefix in the bucket %q now.\n", c.Prefix, progress.ReplaceControls(matchErr.Error()), c.Bucket)
 	} else if len(result.PendingNodes) == 0 && !c.IsJSON {
 		fmt.Printf("purge is complete: every node has erased the deleted tiles with the prefix %q in the bucket %q\n", c.Prefix, c.Bucket)
 	}

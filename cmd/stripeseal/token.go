@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/gateway/s3"
 )
 
 type tokenCommand struct {
@@ -25,12 +25,6 @@ func (c *tokenCommand) Run() error {
 	if c.All != (c.Prefix == "") {
 		return errors.New("give either a prefix that is not empty, or --all for the whole bucket")
 	}
-	if c.Lifetime <= 0 {
-		return fmt.Errorf("--lifetime is %v; it must be positive", c.Lifetime)
-	}
-	if err := clustermap.ValidateIdentity("subject", c.Subject); err != nil {
-		return err
-	}
 	if c.Lifetime > clustermap.DefaultMaxTokenLifetime {
 		fmt.Fprintf(os.Stderr, "note: a lifetime above %v needs a credential whose --max-token-lifetime permits it\n", clustermap.DefaultMaxTokenLifetime)
 	}
@@ -38,7 +32,12 @@ func (c *tokenCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	token := s3.Token{AccessKey: config.AccessKey, Bucket: c.Bucket, Prefix: c.Prefix, ExpiresAt: time.Now().Add(c.Lifetime), Subject: c.Subject}
-	fmt.Printf("%s=%s\n", s3.TokenParameter, token.Sign(config.SecretKey))
+	query, err := client.SignToken(config.AccessKey, config.SecretKey, client.TokenOptions{
+		Bucket: c.Bucket, Prefix: c.Prefix, IsWholeBucket: c.All, Lifetime: c.Lifetime, Subject: c.Subject,
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Println(query)
 	return nil
 }

@@ -4,12 +4,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/base/tlsconfig"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/transport/authority"
 	"stripeseal/internal/transport/rpc"
@@ -79,25 +79,9 @@ func (c TLSConfigs) listCertificates() (certificates []status.Certificate) {
 	return certificates
 }
 
-// LoadClientTLS returns a configuration that trusts the certificates in caFile, or nil without one.
-func LoadClientTLS(caFile string) (*tls.Config, error) {
-	if caFile == "" {
-		return nil, nil
-	}
-	content, err := os.ReadFile(caFile)
-	if err != nil {
-		return nil, fmt.Errorf("load the CA certificates: %w", err)
-	}
-	config := &tls.Config{RootCAs: x509.NewCertPool()}
-	if !config.RootCAs.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%s has no PEM certificate", caFile)
-	}
-	return config, nil
-}
-
 // LoadTLS reads the TLS files, and fails if other nodes would refuse the node's certificate.
 func (c FileConfig) LoadTLS() (TLSConfigs, error) {
-	config, err := LoadClientTLS(c.TLS.CAFile)
+	config, err := tlsconfig.LoadClient(c.TLS.CAFile)
 	if config == nil {
 		return TLSConfigs{}, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/gateway/s3"
+	"stripeseal/internal/gateway/viewertoken"
 )
 
 // cachePage reads two tiles before and after their token expires. force-cache accepts a stale entry,
@@ -38,7 +39,7 @@ func TestCacheDoesNotOutliveAToken(t *testing.T) {
 	outcomes, routes := make(chan string, 1), http.NewServeMux()
 	routes.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, cachePage) })
 	routes.HandleFunc("/urls", func(writer http.ResponseWriter, _ *http.Request) {
-		token := s3.Token{AccessKey: cluster.AccessKey, Bucket: bucket, Prefix: "study", ExpiresAt: time.Now().Add(lifetime)}
+		token := viewertoken.Token{AccessKey: cluster.AccessKey, Bucket: bucket, Prefix: "study", ExpiresAt: time.Now().Add(lifetime)}
 		fmt.Fprintf(writer, "%[1]s/slides/study/plain?%[2]s %[1]s/slides/study/cached?%[2]s", cluster.Nodes[1].S3Endpoint, s3.TokenParameter+"="+token.Sign(cluster.SecretKey))
 	})
 	routes.HandleFunc("/expiry", func(http.ResponseWriter, *http.Request) { time.Sleep(lifetime) })

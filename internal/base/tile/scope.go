@@ -10,11 +10,12 @@ import (
 // "study-1", selects that key and that directory, and the Deep Zoom slide of that name.
 type Scope string
 
-const deepZoomSuffix = "_files/"
+// DeepZoomSuffix ends the directory of a Deep Zoom slide.
+const DeepZoomSuffix = "_files/"
 
 var (
-	scopeKeySuffixes       = []string{"", ".dzi"}
-	scopeDirectorySuffixes = []string{"/", deepZoomSuffix}
+	scopeKeySuffixes       = []string{"", DeepZoomExtension}
+	scopeDirectorySuffixes = []string{"/", DeepZoomSuffix}
 )
 
 // IsDirectory reports whether the scope selects exactly the keys that start with it.
@@ -23,7 +24,7 @@ func (s Scope) IsDirectory() bool { return s == "" || strings.HasSuffix(string(s
 // GetSlideScope returns the scope of the slide whose tiles are in directory. That of a Deep Zoom slide also has its
 // descriptor.
 func GetSlideScope(directory string) Scope {
-	if name := Scope(strings.TrimSuffix(directory, deepZoomSuffix)); !name.IsDirectory() {
+	if name := Scope(strings.TrimSuffix(directory, DeepZoomSuffix)); !name.IsDirectory() {
 		return name
 	}
 	return Scope(directory)

@@ -12,6 +12,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/gateway/viewertoken"
 )
 
 // emptyUploadStore supports multipart uploads, and has none.
@@ -112,7 +113,7 @@ func TestOperationsAgainstEveryVerbScopeAndSignature(t *testing.T) {
 	store := emptyUploadStore{newFakeStore()}
 	store.setLevel(clustermap.Level3)
 	gateway, initialMap := startGateway(t, Config{Client: store, Maps: store}), store.GetMap()
-	token := TokenParameter + "=" + Token{AccessKey: accessKey, Bucket: testBucket, ExpiresAt: time.Now().Add(time.Hour)}.Sign(secretKey)
+	token := TokenParameter + "=" + viewertoken.Token{AccessKey: accessKey, Bucket: testBucket, ExpiresAt: time.Now().Add(time.Hour)}.Sign(secretKey)
 	for _, rule := range listAccessRules(t) {
 		method, resource, _ := strings.Cut(rule.line, " ")
 		path, query, _ := strings.Cut(resource, "?")

@@ -8,6 +8,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/gateway/viewertoken"
 )
 
 func TestCredentialScope(t *testing.T) {
@@ -70,7 +71,7 @@ func TestToken(t *testing.T) {
 		gateway.checkRequest("200", adminKey, "PUT", "/tiles/"+key, "data")
 	}
 	formatQuery := func(accessKey, secret, prefix string, lifetime time.Duration) string {
-		return "?" + TokenParameter + "=" + Token{AccessKey: accessKey, Bucket: testBucket, Prefix: prefix, ExpiresAt: time.Now().Add(lifetime)}.Sign(secret)
+		return "?" + TokenParameter + "=" + viewertoken.Token{AccessKey: accessKey, Bucket: testBucket, Prefix: prefix, ExpiresAt: time.Now().Add(lifetime)}.Sign(secret)
 	}
 	valid := formatQuery(scopedKey, secretKey, "own/a/", time.Hour)
 	checkEqual(t, "content", gateway.checkRequest("200", "", "GET", "/tiles/own/a/k"+valid, "").body, "data")

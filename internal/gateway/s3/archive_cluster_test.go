@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/internal/gateway/s3"
+	"stripeseal/internal/gateway/viewertoken"
 	"stripeseal/internal/testing/clustertest"
 	"stripeseal/internal/tools/localcluster"
 )
@@ -21,7 +22,7 @@ func TestArchiveReadIsBoundedWhenTilesGrow(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{})
 	requireStatus(t, sendRequest(t, cluster, 0, "PUT", "/tiles", ""), http.StatusOK)
 	requireStatus(t, sendRequest(t, cluster, 0, "PUT", "/tiles/tile", "small"), http.StatusOK)
-	token := s3.Token{AccessKey: cluster.AccessKey, Bucket: "tiles", ExpiresAt: time.Now().Add(time.Hour)}.Sign(cluster.SecretKey)
+	token := viewertoken.Token{AccessKey: cluster.AccessKey, Bucket: "tiles", ExpiresAt: time.Now().Add(time.Hour)}.Sign(cluster.SecretKey)
 	// The members exceed the pipeline and the socket buffers, so the last are read after the overwrite.
 	body, _ := json.Marshal(slices.Repeat([]string{"tile"}, 30_000))
 	response, err := http.Post(cluster.Nodes[0].S3Endpoint+"/tiles?archive=tar&"+s3.TokenParameter+"="+token, "application/json", strings.NewReader(string(body)))

@@ -14,6 +14,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/gateway/viewertoken"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -60,7 +61,7 @@ func (r *request) getArchiveAccess() (archiveAccess, error) {
 	if !hasToken {
 		return access, nil
 	}
-	token, err := parseToken(text)
+	token, err := viewertoken.Parse(text)
 	access.tokenScope, access.expiresAt = tile.Scope(token.Prefix), token.ExpiresAt
 	return access, err
 }
@@ -173,14 +174,19 @@ func parseKeyList(body []byte) ([]string, error) {
 	return keys, nil
 }
 
-func (r *request) lookUpSizes(keys []string, skipsMissing bool) ([]client.TileSize, error) {
+// reserveLookupMemory reserves the work memory of one HeadBatch of keys.
+func (r *request) reserveLookupMemory(keys []string) error {
 	size := min(len(keys), lookupCount) * infoMemory
 	if r.server.workMemory.needsShardProbe(size, workMemoryLimit) {
 		if err := r.probeShards(keys); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if err := r.connection.reserveWorkMemory(size, reserveTimeout); err != nil {
+	return r.connection.reserveWorkMemory(size, reserveTimeout)
+}
+
+func (r *request) lookUpSizes(keys []string, skipsMissing bool) ([]client.TileSize, error) {
+	if err := r.reserveLookupMemory(keys); err != nil {
 		return nil, err
 	}
 	defer r.connection.releaseWorkMemory()

@@ -20,6 +20,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/gateway/viewertoken"
 )
 
 func (f *fakeStore) GetBatch(ctx context.Context, bucket string, keys []string) []client.Result {
@@ -142,7 +143,7 @@ func TestArchiveReadRefusals(t *testing.T) {
 	keys := gateway.store.putArchiveTiles(200, 60_000)
 	withMissing := encodeKeys(append(keys, "own/missing")...)
 	sign := func(accessKey, prefix string) string {
-		return "&" + TokenParameter + "=" + Token{AccessKey: accessKey, Bucket: testBucket, Prefix: prefix, ExpiresAt: time.Now().Add(time.Hour)}.Sign(secretKey)
+		return "&" + TokenParameter + "=" + viewertoken.Token{AccessKey: accessKey, Bucket: testBucket, Prefix: prefix, ExpiresAt: time.Now().Add(time.Hour)}.Sign(secretKey)
 	}
 	for _, test := range []struct{ expected, accessKey, method, target, body string }{
 		{"404 NoSuchKey", adminKey, "POST", "/tiles?archive=tar", withMissing},

@@ -91,6 +91,8 @@ func (r *request) recordAudit(ended outcome) {
 		event.Action, event.Slide, event.IsPrefix = audit.ActionWrite, r.key, true
 	case r.key != "":
 		event.Action, event.Slide = r.describeTileRequest(ended)
+	case r.operation != nil && r.operation.subresource == compareParameter:
+		event.Action, event.IsPrefix = audit.ActionList, true
 	case r.Method == http.MethodPost:
 		event.Action, event.Slide, event.IsPrefix = audit.ActionDelete, r.Query.Get(fencePrefixParameter), true
 	case r.isRead() && (ended == outcomeDenied || r.operation != nil && slices.Contains(r.operation.parameters, "prefix")):

@@ -14,6 +14,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"stripeseal/internal/gateway/sigv4"
+	"stripeseal/internal/gateway/viewertoken"
 )
 
 // presignTarget returns target, which has a query, with a Version 4 signature.
@@ -31,7 +32,7 @@ func TestResponsesToSignedURLsAreNotStored(t *testing.T) {
 	const immutable = "public, s-maxage=31536000, immutable"
 	gateway.checkRequest("200", adminKey, "PUT", "/tiles/plain", "data")
 	gateway.checkRequest("200", adminKey, "PUT", "/tiles/cached", "data", "cache-control: "+immutable, "expires: Fri, 01 Jan 2100 00:00:00 GMT")
-	token := "?" + TokenParameter + "=" + Token{AccessKey: adminKey, Bucket: testBucket, Prefix: "", ExpiresAt: time.Now().Add(time.Hour)}.Sign(secretKey)
+	token := "?" + TokenParameter + "=" + viewertoken.Token{AccessKey: adminKey, Bucket: testBucket, Prefix: "", ExpiresAt: time.Now().Add(time.Hour)}.Sign(secretKey)
 	for _, target := range []string{
 		"/tiles/plain" + token, "/tiles/cached" + token, "/tiles/missing" + token, "/tiles/plain?AWSAccessKeyId=admin&Expires=1",
 		gateway.presignTarget("GET", "/tiles/cached?v=1"), gateway.presignTarget("GET", "/tiles?prefix=c"),

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/gateway/viewertoken"
 )
 
 func TestCredentialsAndTokensExpireByTheConfiguredTime(t *testing.T) {
@@ -20,7 +21,7 @@ func TestCredentialsAndTokensExpireByTheConfiguredTime(t *testing.T) {
 	}
 	gateway.store.clusterMap.Store(&next)
 	formatTarget := func(lifetime time.Duration, subject string) string {
-		token := Token{AccessKey: "viewer", Bucket: testBucket, ExpiresAt: time.Now().Add(lifetime), Subject: subject}
+		token := viewertoken.Token{AccessKey: "viewer", Bucket: testBucket, ExpiresAt: time.Now().Add(lifetime), Subject: subject}
 		return target + "?" + TokenParameter + "=" + token.Sign(secretKey)
 	}
 	short, longest := formatTarget(time.Hour, "user-1"), formatTarget(4*time.Hour, "")

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 	"unicode/utf8"
+
+	"stripeseal/internal/gateway/viewertoken"
 )
 
 func FuzzParseRequest(f *testing.F) {
@@ -43,10 +45,10 @@ func FuzzParseRange(f *testing.F) {
 }
 
 func FuzzParseToken(f *testing.F) {
-	f.Add(Token{AccessKey: adminKey, Bucket: testBucket, Prefix: "a/", ExpiresAt: time.Unix(1<<31, 0)}.Sign(secretKey))
+	f.Add(viewertoken.Token{AccessKey: adminKey, Bucket: testBucket, Prefix: "a/", ExpiresAt: time.Unix(1<<31, 0)}.Sign(secretKey))
 	f.Fuzz(func(t *testing.T, text string) {
-		if token, err := parseToken(text); err == nil {
-			reparsed, err := parseToken(token.Sign(secretKey))
+		if token, err := viewertoken.Parse(text); err == nil {
+			reparsed, err := viewertoken.Parse(token.Sign(secretKey))
 			requireNoError(t, err)
 			checkEqual(t, "token", reparsed, token)
 		}

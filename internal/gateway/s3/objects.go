@@ -18,6 +18,7 @@ const maxReadAttempts = 3
 
 // ObjectStore is the part of Store for large objects and multipart uploads.
 type ObjectStore interface {
+	FindLostTiles(ctx context.Context, bucket string, infos []client.Info) (map[string]bool, error)
 	GetMaxObjectSize() int
 	PutObject(ctx context.Context, bucket string, source client.Object) (client.Info, error)
 	OpenRange(ctx context.Context, bucket string, info client.Info, offset, length int) *client.RangeReader

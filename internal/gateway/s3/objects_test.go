@@ -30,6 +30,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/gateway/s3"
 	"stripeseal/internal/gateway/sigv4"
+	"stripeseal/internal/gateway/viewertoken"
 	"stripeseal/internal/testing/clustertest"
 	"stripeseal/internal/tools/localcluster"
 )
@@ -227,7 +228,7 @@ func checkLargeEncodings(f *objectFixture) {
 	_, err = signing.PutObject(f.Context(), objectBucket, "signed", bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
 	f.requireNoError(err)
 	f.requireContent("signed", "", content)
-	token := s3.Token{AccessKey: f.cluster.AccessKey, Bucket: objectBucket, Prefix: "signed", ExpiresAt: time.Now().Add(time.Hour)}
+	token := viewertoken.Token{AccessKey: f.cluster.AccessKey, Bucket: objectBucket, Prefix: "signed", ExpiresAt: time.Now().Add(time.Hour)}
 	response, err := http.Get(f.cluster.Nodes[1].S3Endpoint + "/" + objectBucket + "/signed?" + s3.TokenParameter + "=" + token.Sign(f.cluster.SecretKey))
 	f.requireNoError(err)
 	defer response.Body.Close()

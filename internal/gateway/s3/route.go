@@ -70,6 +70,7 @@ var operations = []operation{
 	{bucketResource, http.MethodGet, "", listParameters, "", nil, (*request).listTiles},
 	{bucketResource, http.MethodHead, "", nil, "", nil, (*request).describeBucket},
 	{bucketResource, http.MethodPost, issueTicketParameter, []string{preparePutsParameter}, "", limitTo(maxKeyListSize), (*request).issueTicket},
+	{bucketResource, http.MethodPost, compareParameter, nil, "", limitTo(maxKeyListSize), (*request).compareETags},
 	{bucketResource, http.MethodPost, fencePrefixParameter, nil, "", nil, (*request).fencePrefix},
 	{bucketResource, http.MethodPost, "delete", ticketParameters, "", limitTo(maxDeleteDocumentSize), (*request).deleteTiles},
 	{bucketResource, http.MethodPut, extractParameter, ticketParameters, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},

@@ -12,6 +12,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/gateway/viewertoken"
 )
 
 // revokingStore accepts large objects and parts, and revokes adminKey between their content and their commit.
@@ -86,7 +87,7 @@ func TestGatewayWithStaleCredentialsRefusesRequests(t *testing.T) {
 	gateway := startGateway(t, Config{HasCurrentCredentials: func() bool { return !isStale.Load() }})
 	gateway.checkRequest("200", adminKey, "PUT", "/tiles/k", "data")
 	isStale.Store(true)
-	token := Token{AccessKey: adminKey, Bucket: testBucket, ExpiresAt: time.Now().Add(time.Hour)}
+	token := viewertoken.Token{AccessKey: adminKey, Bucket: testBucket, ExpiresAt: time.Now().Add(time.Hour)}
 	gateway.checkRequest("503 ServiceUnavailable", adminKey, "GET", "/tiles/k", "")
 	gateway.checkRequest("503 ServiceUnavailable", "", "GET", "/tiles/k?"+TokenParameter+"="+token.Sign(secretKey), "")
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// CompletionMarker is the name, directly in a slide's directory, of the tile whose put completes the slide.
-	CompletionMarker = "_SUCCESS"
+	CompletionMarker = tile.CompletionMarker
 	// MinSlideTileCount is the size from which a locality without a CompletionMarker gets a record. The tiles of
 	// the other localities are ungrouped, and share one record.
 	MinSlideTileCount = 16

@@ -27,6 +27,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/bytesize"
 	"stripeseal/internal/base/durable"
+	"stripeseal/internal/base/tlsconfig"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/node"
 	"stripeseal/internal/transport/rpc"
@@ -130,7 +131,7 @@ func Load(directory string) (*Cluster, error) {
 	}
 	cluster.Options.Directory = directory
 	cluster.deriveNodes()
-	cluster.tlsConfig, err = node.LoadClientTLS(cluster.CAFile)
+	cluster.tlsConfig, err = tlsconfig.LoadClient(cluster.CAFile)
 	return &cluster, err
 }
 

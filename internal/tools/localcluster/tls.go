@@ -3,6 +3,7 @@ package localcluster
 import (
 	"path/filepath"
 
+	"stripeseal/internal/base/tlsconfig"
 	"stripeseal/internal/node"
 	"stripeseal/internal/transport/authority"
 )
@@ -31,6 +32,6 @@ func (c *Cluster) createCertificates() error {
 	if err := keyPair.Save(files.CertificateFile, files.KeyFile); err != nil {
 		return err
 	}
-	c.tlsConfig, err = node.LoadClientTLS(files.CAFile)
+	c.tlsConfig, err = tlsconfig.LoadClient(files.CAFile)
 	return err
 }

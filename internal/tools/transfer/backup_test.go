@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/tools/progress"
 )
 
 func TestSecondExportNamesTheFilesOfDeletedTiles(t *testing.T) {
@@ -29,7 +30,7 @@ func TestSecondExportNamesTheFilesOfDeletedTiles(t *testing.T) {
 
 // The last key gets a name on the first page, after that page has been listed.
 func testRenameDuringTheRun(r *importTrial) {
-	r.requireSummary(Summary{CopiedCount: 7})
+	r.requireSummary(progress.Summary{CopiedCount: 7})
 	r.setIntercept(func(_ http.ResponseWriter, request *http.Request, _ string) bool {
 		r.runLocked(func() {
 			if object, exists := r.objects["c"]; exists && request.URL.Query().Has("continuation-token") {
@@ -40,7 +41,7 @@ func testRenameDuringTheRun(r *importTrial) {
 		return false
 	})
 	r.job.Deletes = true
-	r.requireSummary(Summary{CopiedCount: 1, CurrentCount: 6, DeletedCount: 1})
+	r.requireSummary(progress.Summary{CopiedCount: 1, CurrentCount: 6, DeletedCount: 1})
 	r.requireCopies()
 }
 
@@ -92,7 +93,7 @@ func testOverwriteAndRenameAcrossPartitions(r *importTrial) {
 }
 
 func checkRenameAcrossPartitions(r *importTrial, changeObject func(sourceObject) sourceObject) {
-	r.requireSummary(Summary{CopiedCount: 7})
+	r.requireSummary(progress.Summary{CopiedCount: 7})
 	original := r.listCopies()
 	for key := range original {
 		r.putObject("renamed-"+key, changeObject(r.objects[key]))

@@ -16,7 +16,8 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/s3client"
 )
 
 // listAheadPageCount is the pages that are listed while earlier ones wait for their batches.
@@ -25,7 +26,7 @@ const listAheadPageCount = 16
 // BucketImport describes the copy of a prefix of another S3 store.
 type BucketImport struct {
 	// Source reads the bucket of SourceLocation.
-	Source         *s3source.Bucket
+	Source         *s3client.Bucket
 	SourceLocation Location
 	Destination    Location
 	Partition      Partition
@@ -46,25 +47,25 @@ type BucketImport struct {
 // bucketImporter keeps no state between runs: what is left to do follows from comparing both stores.
 type bucketImporter struct {
 	BucketImport
-	tracker
+	progress.Tracker
 	store  *client.Client
 	policy copyPolicy
 	// requests limits single reads, and objectMemory the copies of single objects.
 	requests, objectMemory *semaphore.Weighted
 	// getUnreadable calls listUnreadable once.
 	getUnreadable func() (map[string]*clustermap.LegalHold, error)
-	// failedDeleteCount is the part of Summary.FailureCount that is no failed copy.
+	// failedDeleteCount is the part of progress.Summary.FailureCount that is no failed copy.
 	failedDeleteCount atomic.Int64
 }
 
 // ImportBucket copies the objects that the destination lacks or has in another version, with their attributes
-// and modification times. A nil error does not imply that Summary.FailureCount is zero.
-func ImportBucket(ctx context.Context, store *client.Client, job BucketImport, observer Observer) (Summary, error) {
+// and modification times. A nil error does not imply that progress.Summary.FailureCount is zero.
+func ImportBucket(ctx context.Context, store *client.Client, job BucketImport, observer progress.Observer) (progress.Summary, error) {
 	if job.RequestCount < 1 || job.Partition.Depth < 0 {
-		return Summary{}, fmt.Errorf("the request count is %d and the partition depth %d, expected at least 1 and 0", job.RequestCount, job.Partition.Depth)
+		return progress.Summary{}, fmt.Errorf("the request count is %d and the partition depth %d, expected at least 1 and 0", job.RequestCount, job.Partition.Depth)
 	}
 	i := &bucketImporter{
-		BucketImport: job, tracker: tracker{observer: observer}, store: store,
+		BucketImport: job, Tracker: progress.Tracker{Observer: observer}, store: store,
 		requests: semaphore.NewWeighted(int64(job.RequestCount)), objectMemory: semaphore.NewWeighted(maxObjectMemory),
 	}
 	i.getUnreadable = sync.OnceValues(func() (map[string]*clustermap.LegalHold, error) { return i.listUnreadable(ctx) })
@@ -75,7 +76,7 @@ func ImportBucket(ctx context.Context, store *client.Client, job BucketImport, o
 	if err == nil && job.Deletes {
 		err = i.deleteAbsentTiles(ctx)
 	}
-	return i.summary, cmp.Or(ctx.Err(), err)
+	return i.Summary, cmp.Or(ctx.Err(), err)
 }
 
 func (i *bucketImporter) prepareImport(ctx context.Context) error {
@@ -100,9 +101,9 @@ func (i *bucketImporter) prepareImport(ctx context.Context) error {
 }
 
 // copyObjects does not rely on the order of the listing.
-func (i *bucketImporter) copyObjects(ctx context.Context, listObjects func(context.Context) iter.Seq2[[]s3source.Entry, error]) error {
+func (i *bucketImporter) copyObjects(ctx context.Context, listObjects func(context.Context) iter.Seq2[[]s3client.Entry, error]) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	pages := make(chan []s3source.Entry, listAheadPageCount)
+	pages := make(chan []s3client.Entry, listAheadPageCount)
 	tasks.Go(func() error {
 		defer close(pages)
 		for entries, err := range listObjects(ctx) {
@@ -122,13 +123,13 @@ func (i *bucketImporter) copyObjects(ctx context.Context, listObjects func(conte
 }
 
 // dispatchCopies starts the tasks that copy the objects of pages. It blocks while memory is in use.
-func (i *bucketImporter) dispatchCopies(ctx context.Context, tasks *errgroup.Group, pages <-chan []s3source.Entry) error {
+func (i *bucketImporter) dispatchCopies(ctx context.Context, tasks *errgroup.Group, pages <-chan []s3client.Entry) error {
 	batchSlots := semaphore.NewWeighted(batchConcurrency)
 	batches := batcher[objectCopy]{startBatch: func(copies []objectCopy, byteCount int) {
 		startLimited(ctx, tasks, batchSlots, 1, func() error { return i.copyBatch(ctx, copies, byteCount) })
 	}}
 	for entries := range pages {
-		i.addSummary(Summary{FoundCount: int64(len(entries))})
+		i.AddSummary(progress.Summary{FoundCount: int64(len(entries))})
 		copies, err := i.planCopies(ctx, entries)
 		if err != nil {
 			return err
@@ -163,14 +164,14 @@ func startLimited(ctx context.Context, tasks *errgroup.Group, limit *semaphore.W
 }
 
 // planCopies returns the entries that must be copied, and counts the others.
-func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entry) ([]objectCopy, error) {
+func (i *bucketImporter) planCopies(ctx context.Context, entries []s3client.Entry) ([]objectCopy, error) {
 	keys := make([]string, len(entries))
 	for index, listed := range entries {
 		keys[index] = i.Destination.Prefix + listed.Key[len(i.SourceLocation.Prefix):]
 	}
 	results := retryingLister{i.store}.HeadBatch(ctx, i.Destination.Bucket, keys)
 	var copies []objectCopy
-	var counts Summary
+	var counts progress.Summary
 	now := time.Now()
 	hasOtherAttributes := i.compareFutureAttributes(ctx, entries, results, now)
 	for index, result := range results {
@@ -184,7 +185,7 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entr
 			counts.CurrentCount++ // The root of a bucket has no directory marker.
 			continue
 		case errors.Is(result.Err, client.ErrInvalid):
-			i.addFailure(planned.listed.Key, result.Err)
+			i.AddFailure(planned.listed.Key, result.Err)
 			continue
 		case errors.Is(result.Err, client.ErrNoSuchBucket) && i.OnDryRun != nil:
 		case !errors.Is(result.Err, client.ErrNotFound):
@@ -202,7 +203,7 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entr
 				counts.CurrentCount++
 			case hold != nil:
 				// A put of the same content would succeed, and replace nothing.
-				i.addFailure(planned.listed.Key, fmt.Errorf("the destination's copy is unreadable, and has the legal hold %s", hold.Describe()))
+				i.AddFailure(planned.listed.Key, fmt.Errorf("the destination's copy is unreadable, and has the legal hold %s", hold.Describe()))
 			default:
 				planned.restored = new(existing.Attributes)
 				copies = append(copies, planned)
@@ -210,10 +211,10 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entr
 		case decisionExpired:
 			counts.ExpiredCount++
 		case decisionNewer:
-			i.addFailure(planned.listed.Key, errNewer)
+			i.AddFailure(planned.listed.Key, errNewer)
 		}
 	}
-	i.addSummary(counts)
+	i.AddSummary(counts)
 	return copies, nil
 }
 
@@ -242,12 +243,12 @@ func (i *bucketImporter) listUnreadable(ctx context.Context) (map[string]*cluste
 
 func (i *bucketImporter) addCopied(copied objectCopy, isVerified bool) {
 	if copied.isUnchanged {
-		i.addSummary(Summary{CurrentCount: 1})
+		i.AddSummary(progress.Summary{CurrentCount: 1})
 		return
 	}
-	counts := Summary{CopiedCount: 1, CopiedBytes: int64(copied.listed.Size)}
+	counts := progress.Summary{CopiedCount: 1, CopiedBytes: int64(copied.listed.Size)}
 	if !isVerified {
 		counts.UnverifiedCount = 1
 	}
-	i.addSummary(counts)
+	i.AddSummary(counts)
 }

@@ -9,12 +9,12 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
-	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/s3client"
 )
 
 // compareFutureAttributes reports for each entry whether it is dated after now, and its copy in existing has the same
 // content but may have other attributes. A copy does not keep such a time, so the times cannot show a change.
-func (i *bucketImporter) compareFutureAttributes(ctx context.Context, entries []s3source.Entry, existing []client.Result, now time.Time) []bool {
+func (i *bucketImporter) compareFutureAttributes(ctx context.Context, entries []s3client.Entry, existing []client.Result, now time.Time) []bool {
 	var indexes []int
 	for index, listed := range entries {
 		if listed.ModifiedAt.After(now) && existing[index].Err == nil && hasContent(&existing[index].Info, listed) {

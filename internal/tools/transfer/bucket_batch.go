@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
-	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/s3client"
 )
 
 // tileCopy is one tile of a batch.
@@ -31,7 +31,7 @@ func (i *bucketImporter) copyBatch(ctx context.Context, planned []objectCopy, by
 		buffer = buffer[size:]
 	}
 	reads, readContext := errgroup.WithContext(ctx)
-	for part := range slices.Chunk(copies, s3source.MaxBatchKeyCount) {
+	for part := range slices.Chunk(copies, s3client.MaxBatchKeyCount) {
 		reads.Go(func() error {
 			i.readTiles(readContext, reads, part)
 			return readContext.Err()
@@ -45,7 +45,7 @@ func (i *bucketImporter) copyBatch(ctx context.Context, planned []objectCopy, by
 
 // readTiles starts a task in reads for each tile that a batch read does not deliver.
 func (i *bucketImporter) readTiles(ctx context.Context, reads *errgroup.Group, copies []*tileCopy) {
-	listed, contents := make([]s3source.Entry, len(copies)), make([][]byte, len(copies))
+	listed, contents := make([]s3client.Entry, len(copies)), make([][]byte, len(copies))
 	for index, each := range copies {
 		listed[index], contents[index] = each.listed, each.content
 	}
@@ -73,7 +73,7 @@ func (i *bucketImporter) readTile(ctx context.Context, target *tileCopy) error {
 }
 
 // acceptTile verifies the content, and sets the tile to write.
-func (i *bucketImporter) acceptTile(target *tileCopy, headers *s3source.Headers) (err error) {
+func (i *bucketImporter) acceptTile(target *tileCopy, headers *s3client.Headers) (err error) {
 	digest := md5.Sum(target.content)
 	if target.isVerified, err = verifyETag(target.listed, headers, digest, 0, i.HasOpaqueETags); err != nil {
 		return err
@@ -106,7 +106,7 @@ func (i *bucketImporter) uploadCopies(ctx context.Context, copies []*tileCopy) e
 		}
 		return i.writeIfUnchanged(ctx, planned, func(ctx context.Context) []client.Result { return i.store.Upload(ctx, i.Destination.Bucket, tiles) })
 	})
-	var conflicts []s3source.Entry
+	var conflicts []s3client.Entry
 	for index, result := range results {
 		switch target := copies[index]; {
 		case result.Err == nil:
@@ -116,7 +116,7 @@ func (i *bucketImporter) uploadCopies(ctx context.Context, copies []*tileCopy) e
 		case isFatalWriteError(result.Err) || client.IsTransient(result.Err):
 			return fmt.Errorf("write %q: %w", target.key, result.Err)
 		default:
-			i.addFailure(target.listed.Key, result.Err)
+			i.AddFailure(target.listed.Key, result.Err)
 		}
 	}
 	if len(conflicts) == 0 {

@@ -12,7 +12,8 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/s3client"
 )
 
 // maxDeleteKeyBytes bounds the keys that wait in memory for their delete.
@@ -29,7 +30,7 @@ func (i *bucketImporter) deleteAbsentTiles(ctx context.Context) error {
 	destination := listRelativeKeys(i.listDestination(ctx), i.Destination.Prefix)
 	var absentKeys []string
 	keyBytes := 0
-	for keys, err := range subtractKeys(destination, source, s3source.MaxBatchKeyCount) {
+	for keys, err := range subtractKeys(destination, source, s3client.MaxBatchKeyCount) {
 		if err == nil {
 			keys, err = i.selectAbsent(ctx, keys)
 		}
@@ -51,7 +52,7 @@ func (i *bucketImporter) deleteAbsentTiles(ctx context.Context) error {
 
 func (i *bucketImporter) checkDeletesAllowed(ctx context.Context) error {
 	// A failed tile may be the new name of one that would be deleted.
-	if count := i.summary.FailureCount - i.failedDeleteCount.Load(); count > 0 && i.summary.DeletedCount > 0 {
+	if count := i.Summary.FailureCount - i.failedDeleteCount.Load(); count > 0 && i.Summary.DeletedCount > 0 {
 		return fmt.Errorf("the deletes were stopped, because %d tiles were not imported", count)
 	} else if count > 0 {
 		return fmt.Errorf("nothing was deleted, because %d tiles were not imported", count)
@@ -72,7 +73,7 @@ func (i *bucketImporter) deleteAfterCopy(ctx context.Context, relativeKeys []str
 	}
 	deletes, ctx := errgroup.WithContext(ctx)
 	deletes.SetLimit(batchConcurrency)
-	for keys := range slices.Chunk(relativeKeys, s3source.MaxBatchKeyCount) {
+	for keys := range slices.Chunk(relativeKeys, s3client.MaxBatchKeyCount) {
 		deletes.Go(func() error { return i.deleteIfAbsent(ctx, keys) })
 	}
 	return deletes.Wait()
@@ -86,15 +87,15 @@ func (i *bucketImporter) copyChanges(ctx context.Context, absentKeys []string) e
 		if err != nil {
 			return err
 		}
-		listObjects = func(ctx context.Context) iter.Seq2[[]s3source.Entry, error] {
+		listObjects = func(ctx context.Context) iter.Seq2[[]s3client.Entry, error] {
 			return i.listRenameCandidates(ctx, sizes)
 		}
 	}
-	previous := i.summary
+	previous := i.Summary
 	i.getUnreadable = func() (map[string]*clustermap.LegalHold, error) { return nil, nil }
 	err := i.copyObjects(ctx, listObjects)
-	i.summary.CurrentCount, i.summary.ExpiredCount = previous.CurrentCount, previous.ExpiredCount
-	i.summary.FoundCount = i.summary.GetFinishedCount()
+	i.Summary.CurrentCount, i.Summary.ExpiredCount = previous.CurrentCount, previous.ExpiredCount
+	i.Summary.FoundCount = i.Summary.GetFinishedCount()
 	return err
 }
 
@@ -110,7 +111,7 @@ func (i *bucketImporter) headDestination(ctx context.Context, relativeKeys []str
 // readSizes returns the set of the sizes that relativeKeys have in the destination.
 func (i *bucketImporter) readSizes(ctx context.Context, relativeKeys []string) (map[int]bool, error) {
 	sizes := map[int]bool{}
-	for batch := range slices.Chunk(relativeKeys, s3source.MaxBatchKeyCount) {
+	for batch := range slices.Chunk(relativeKeys, s3client.MaxBatchKeyCount) {
 		for index, result := range i.headDestination(ctx, batch) {
 			if result.Err == nil {
 				sizes[result.Info.Size] = true
@@ -124,14 +125,14 @@ func (i *bucketImporter) readSizes(ctx context.Context, relativeKeys []string) (
 
 // listRenameCandidates yields the source's objects that have one of sizes or are not known to be in the destination, also
 // those of other partitions, whose processes may have finished. An overwrite before a rename changes the size.
-func (i *bucketImporter) listRenameCandidates(ctx context.Context, sizes map[int]bool) iter.Seq2[[]s3source.Entry, error] {
-	return func(yield func([]s3source.Entry, error) bool) {
+func (i *bucketImporter) listRenameCandidates(ctx context.Context, sizes map[int]bool) iter.Seq2[[]s3client.Entry, error] {
+	return func(yield func([]s3client.Entry, error) bool) {
 		for entries, err := range i.listPartition(ctx, Partition{}) {
 			keys := make([]string, len(entries))
 			for index, entry := range entries {
 				keys[index] = entry.Key[len(i.SourceLocation.Prefix):]
 			}
-			var candidates []s3source.Entry
+			var candidates []s3client.Entry
 			for index, result := range i.headDestination(ctx, keys) {
 				if result.Err != nil || sizes[entries[index].Size] {
 					candidates = append(candidates, entries[index])
@@ -144,20 +145,20 @@ func (i *bucketImporter) listRenameCandidates(ctx context.Context, sizes map[int
 	}
 }
 
-func (i *bucketImporter) listDestination(ctx context.Context) iter.Seq2[[]s3source.Entry, error] {
-	findKey := func(key string) (*s3source.Entry, error) { return i.findDestinationKey(ctx, key) }
-	listPages := func(prefix, delimiter string) iter.Seq2[[]s3source.Entry, error] {
-		return func(yield func([]s3source.Entry, error) bool) {
+func (i *bucketImporter) listDestination(ctx context.Context) iter.Seq2[[]s3client.Entry, error] {
+	findKey := func(key string) (*s3client.Entry, error) { return i.findDestinationKey(ctx, key) }
+	listPages := func(prefix, delimiter string) iter.Seq2[[]s3client.Entry, error] {
+		return func(yield func([]s3client.Entry, error) bool) {
 			for options := (client.ListOptions{Prefix: prefix, Delimiter: delimiter}); ; {
 				page, err := i.listDestinationPage(ctx, options)
-				var entries []s3source.Entry
+				var entries []s3client.Entry
 				for _, info := range page.Tiles {
-					entries = append(entries, s3source.Entry{Key: info.Key})
+					entries = append(entries, s3client.Entry{Key: info.Key})
 				}
 				for _, common := range page.CommonPrefixes {
-					entries = append(entries, s3source.Entry{Key: common, IsCommonPrefix: true})
+					entries = append(entries, s3client.Entry{Key: common, IsCommonPrefix: true})
 				}
-				s3source.SortEntries(entries)
+				s3client.SortEntries(entries)
 				options.StartAfter = page.NextStartAfter
 				if !yield(entries, err) || options.StartAfter == "" {
 					return
@@ -168,10 +169,10 @@ func (i *bucketImporter) listDestination(ctx context.Context) iter.Seq2[[]s3sour
 	return i.Partition.listScope(tile.Scope(i.Destination.Prefix), findKey, listPages)
 }
 
-func (i *bucketImporter) findDestinationKey(ctx context.Context, key string) (*s3source.Entry, error) {
+func (i *bucketImporter) findDestinationKey(ctx context.Context, key string) (*s3client.Entry, error) {
 	switch err := (retryingLister{i.store}).HeadBatch(ctx, i.Destination.Bucket, []string{key})[0].Err; {
 	case err == nil:
-		return &s3source.Entry{Key: key}, nil
+		return &s3client.Entry{Key: key}, nil
 	case errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrNoSuchBucket) && i.OnDryRun != nil:
 		return nil, nil
 	default:
@@ -187,14 +188,14 @@ func (i *bucketImporter) listDestinationPage(ctx context.Context, options client
 	return page, fmt.Errorf("list the destination bucket %q: %w", i.Destination.Bucket, err)
 }
 
-func listRelativeKeys(pages iter.Seq2[[]s3source.Entry, error], prefix string) iter.Seq2[string, error] {
+func listRelativeKeys(pages iter.Seq2[[]s3client.Entry, error], prefix string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		for entries, err := range pages {
 			if err != nil {
 				yield("", err)
 				return
 			}
-			if slices.ContainsFunc(entries, func(entry s3source.Entry) bool { return !yield(entry.Key[len(prefix):], nil) }) {
+			if slices.ContainsFunc(entries, func(entry s3client.Entry) bool { return !yield(entry.Key[len(prefix):], nil) }) {
 				return
 			}
 		}
@@ -251,12 +252,12 @@ func (i *bucketImporter) deleteIfAbsent(ctx context.Context, relativeKeys []stri
 			return fmt.Errorf("delete %q: %w", keys[index], result.Err)
 		case result.Err != nil:
 			i.failedDeleteCount.Add(1)
-			i.addFailure(keys[index], fmt.Errorf("delete: %w", result.Err))
+			i.AddFailure(keys[index], fmt.Errorf("delete: %w", result.Err))
 			continue
 		case i.OnDryRun != nil:
 			i.OnDryRun("delete", keys[index])
 		}
-		i.addSummary(Summary{DeletedCount: 1})
+		i.AddSummary(progress.Summary{DeletedCount: 1})
 	}
 	return nil
 }

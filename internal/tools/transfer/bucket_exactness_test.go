@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/tools/progress"
 )
 
 func testHeldObjectsDoNotExpire(r *importTrial) {
@@ -13,31 +14,31 @@ func testHeldObjectsDoNotExpire(r *importTrial) {
 	requireNoError(r.T, r.store.CreateBucket(ctx, bucket),
 		r.store.SetBucketLifecycle(ctx, bucket, []client.LifecycleRule{{IsEnabled: true, Age: 24 * time.Hour}}),
 		r.store.SetLegalHolds(ctx, bucket, client.LegalHold{Prefix: "copy/a/", Name: "case", Reason: "test"}))
-	r.requireSummary(Summary{CopiedCount: 2, ExpiredCount: 5})
+	r.requireSummary(progress.Summary{CopiedCount: 2, ExpiredCount: 5})
 	r.requireCopies("a-b/1", "a.txt", "b/1", "b/2", "c")
 }
 
 func testTileOfTheSameSecondIsKept(r *importTrial) {
-	r.requireSummary(Summary{CopiedCount: 7})
+	r.requireSummary(progress.Summary{CopiedCount: 7})
 	r.putCopy("copy/c")
 	r.putObject("c", sourceObject{content: []byte("older"), modifiedAt: r.listCopies()["c"].ModifiedAt.Truncate(time.Second)})
-	r.requireSummary(Summary{CurrentCount: 6, FailureCount: 1})
+	r.requireSummary(progress.Summary{CurrentCount: 6, FailureCount: 1})
 	checkFailures(r.T, r.failures, map[string]string{"c": "--overwrite-newer"})
 }
 
 func testFutureTime(r *importTrial) {
 	r.putObject("c", sourceObject{content: []byte("future"), modifiedAt: time.Now().Add(24 * time.Hour)})
-	r.requireSummary(Summary{CopiedCount: 7})
-	r.requireSummary(Summary{CurrentCount: 7})
+	r.requireSummary(progress.Summary{CopiedCount: 7})
+	r.requireSummary(progress.Summary{CurrentCount: 7})
 	r.putCopy("copy/c")
-	r.requireSummary(Summary{CurrentCount: 6, FailureCount: 1})
+	r.requireSummary(progress.Summary{CurrentCount: 6, FailureCount: 1})
 
 	// Only the metadata of this object changes.
 	r.putObject("a/1", sourceObject{content: r.objects["a/1"].content, modifiedAt: time.Now().Add(time.Hour), headers: map[string]string{"X-Amz-Meta-Patient": "7"}})
-	r.requireSummary(Summary{CurrentCount: 5, FailureCount: 2})
+	r.requireSummary(progress.Summary{CurrentCount: 5, FailureCount: 2})
 	r.job.OverwritesNewer = true
-	r.requireSummary(Summary{CopiedCount: 2, CurrentCount: 5})
-	r.requireSummary(Summary{CurrentCount: 7})
+	r.requireSummary(progress.Summary{CopiedCount: 2, CurrentCount: 5})
+	r.requireSummary(progress.Summary{CurrentCount: 7})
 	if metadata := r.listCopies()["a/1"].Attributes.Metadata; metadata["patient"] != "7" {
 		r.Errorf("the metadata is %v, expected patient=7", metadata)
 	}
@@ -51,7 +52,7 @@ func testRepeatedPart(r *importTrial) {
 		request.URL.RawQuery = strings.Replace(request.URL.RawQuery, "partNumber=3", "partNumber=2", 1)
 		return false
 	})
-	r.requireSummary(Summary{CopiedCount: 8, UnverifiedCount: 1})
+	r.requireSummary(progress.Summary{CopiedCount: 8, UnverifiedCount: 1})
 	r.requireCopies()
 }
 
@@ -68,7 +69,7 @@ func testUnsortedLookup(r *importTrial) {
 		}
 		return isLookup
 	})
-	r.requireSummary(Summary{CopiedCount: 8})
+	r.requireSummary(progress.Summary{CopiedCount: 8})
 	r.requireCopies()
 }
 
@@ -77,7 +78,7 @@ func testCompositeChecksumWithoutPartCount(r *importTrial) {
 	r.putObject("one", sourceObject{content: []byte("1"), partSize: 1, headers: headers})
 	r.putObject("two", sourceObject{content: generateContent(6 << 20), partSize: 5 << 20, headers: headers})
 	r.putObject("full", sourceObject{content: []byte("1"), partSize: 1, headers: map[string]string{"X-Amz-Checksum-Crc32": "g9zvtw==", "X-Amz-Checksum-Type": "FULL_OBJECT"}})
-	r.requireSummary(Summary{CopiedCount: 10})
+	r.requireSummary(progress.Summary{CopiedCount: 10})
 	for key, info := range r.requireCopies() {
 		if hasChecksum := len(info.Attributes.Checksum) > 0; hasChecksum != (key == "full") {
 			r.Errorf("%q has the checksum %x", key, info.Attributes.Checksum)
@@ -87,7 +88,7 @@ func testCompositeChecksumWithoutPartCount(r *importTrial) {
 
 // The destination's attributes change while the source is read.
 func testConcurrentChangeOfAttributes(r *importTrial) {
-	r.requireSummary(Summary{CopiedCount: 7})
+	r.requireSummary(progress.Summary{CopiedCount: 7})
 	later := sourceTime.Add(time.Hour)
 	for key, size := range map[string]int{"a/1": 10, "a/2": 10, "b/1": 5 << 20} {
 		r.putObject(key, sourceObject{content: generateContent(size), modifiedAt: later})
@@ -102,14 +103,14 @@ func testConcurrentChangeOfAttributes(r *importTrial) {
 		}
 		return false
 	})
-	r.requireSummary(Summary{CopiedCount: 1, CurrentCount: 3, FailureCount: 3})
+	r.requireSummary(progress.Summary{CopiedCount: 1, CurrentCount: 3, FailureCount: 3})
 	checkFailures(r.T, r.failures, expected)
 }
 
 func testRestoreKeepsNewerAttributes(r *importTrial) {
 	r.putObject("large", sourceObject{content: generateContent(5 << 20)})
 	r.putObject("parts", sourceObject{content: generateContent(6 << 20), partSize: 5 << 20})
-	r.requireSummary(Summary{CopiedCount: 9})
+	r.requireSummary(progress.Summary{CopiedCount: 9})
 	keys := []string{"c", "large", "parts"}
 	for _, key := range keys {
 		_, err := r.store.SetAttributes(r.Context(), r.job.Destination.Bucket, "copy/"+key, client.Attributes{ContentType: "text/plain"}, client.Condition{})
@@ -122,7 +123,7 @@ func testRestoreKeepsNewerAttributes(r *importTrial) {
 		}
 		return nil
 	}
-	r.requireSummary(Summary{CopiedCount: 3, CurrentCount: 6})
+	r.requireSummary(progress.Summary{CopiedCount: 3, CurrentCount: 6})
 	for key, info := range r.listCopies() {
 		if info.Attributes.ContentType != expected[key].Attributes.ContentType || !info.ModifiedAt.Equal(expected[key].ModifiedAt) {
 			r.Errorf("%q is %+v, expected %+v", key, info, expected[key])

@@ -13,7 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
-	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/s3client"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 	maxCopyAttemptCount = 4
 )
 
-func getObjectMemory(listed s3source.Entry) int64 {
+func getObjectMemory(listed s3client.Entry) int64 {
 	partCount, _ := parseETag(listed.ETag)
 	return int64(min(max(listed.Size, minObjectMemory), min(max(partCount, 1), partConcurrency)*client.UploadMemory))
 }
@@ -43,11 +44,11 @@ func (i *bucketImporter) repeatCopy(ctx context.Context, planned objectCopy, fai
 		if err != nil {
 			return err
 		}
-		mayDiffer := errors.Is(failure, s3source.ErrMismatch) || errors.Is(failure, s3source.ErrNotFound) || isConflict(failure) || errors.Is(failure, client.ErrPartLost)
+		mayDiffer := errors.Is(failure, s3client.ErrMismatch) || errors.Is(failure, s3client.ErrNotFound) || isConflict(failure) || errors.Is(failure, client.ErrPartLost)
 		if mayDiffer && (listed == nil || listed.Key != key) {
 			// An error leaves the key to the listing, and then to the report of failure.
 			if isAbsent, _ := i.Source.IsAbsent(ctx, key); isAbsent {
-				i.addSummary(Summary{VanishedCount: 1})
+				i.AddSummary(progress.Summary{VanishedCount: 1})
 				return nil
 			}
 			listed, err = i.Source.FindKey(ctx, key)
@@ -58,10 +59,10 @@ func (i *bucketImporter) repeatCopy(ctx context.Context, planned objectCopy, fai
 		case isListed && client.IsTransient(failure):
 			time.Sleep(retryDelay)
 		case !isListed || !mayDiffer || attemptCount >= maxCopyAttemptCount:
-			i.addFailure(key, failure)
+			i.AddFailure(key, failure)
 			return nil
 		}
-		copies, err := i.planCopies(ctx, []s3source.Entry{*listed})
+		copies, err := i.planCopies(ctx, []s3client.Entry{*listed})
 		if len(copies) == 0 {
 			return err
 		}
@@ -80,7 +81,7 @@ func (i *bucketImporter) copyObject(ctx context.Context, planned objectCopy) err
 		return i.streamObject(ctx, planned)
 	}
 	err := i.copyParts(ctx, planned, partCount)
-	if errors.Is(err, s3source.ErrNoParts) || errors.Is(err, client.ErrPartTooSmall) {
+	if errors.Is(err, s3client.ErrNoParts) || errors.Is(err, client.ErrPartTooSmall) {
 		return i.streamObject(ctx, planned)
 	}
 	return err
@@ -131,7 +132,7 @@ func (i *bucketImporter) copyParts(ctx context.Context, planned objectCopy, part
 	if err = i.uploadMissingParts(ctx, planned, uploadID, parts); err == nil {
 		err = i.completeUpload(ctx, planned, uploadID, parts, headers)
 	}
-	if errors.Is(err, s3source.ErrMismatch) || errors.Is(err, s3source.ErrNoParts) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrConditionFailed) {
+	if errors.Is(err, s3client.ErrMismatch) || errors.Is(err, s3client.ErrNoParts) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrConditionFailed) {
 		_ = i.store.AbortUpload(ctx, i.Destination.Bucket, planned.key, uploadID) // It expires if this fails.
 	}
 	return err
@@ -140,18 +141,18 @@ func (i *bucketImporter) copyParts(ctx context.Context, planned objectCopy, part
 // encodeOffset returns the Part.Checksum of the part at offset in the source. The object does not keep it.
 func encodeOffset(offset int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(offset)) }
 
-func (i *bucketImporter) completeUpload(ctx context.Context, planned objectCopy, uploadID string, parts []client.Part, headers s3source.Headers) error {
+func (i *bucketImporter) completeUpload(ctx context.Context, planned objectCopy, uploadID string, parts []client.Part, headers s3client.Headers) error {
 	var digests []byte
 	size := 0
 	for _, part := range parts {
 		if !bytes.Equal(part.Checksum, encodeOffset(size)) {
-			return s3source.ErrNoParts
+			return s3client.ErrNoParts
 		}
 		digests = append(digests, part.MD5[:]...)
 		size += part.Size
 	}
 	if size != planned.listed.Size {
-		return s3source.ErrNoParts
+		return s3client.ErrNoParts
 	}
 	isVerified, err := verifyETag(planned.listed, &headers, md5.Sum(digests), len(parts), i.HasOpaqueETags)
 	if err == nil {
@@ -199,7 +200,7 @@ func (i *bucketImporter) uploadMissingParts(ctx context.Context, planned objectC
 			continue
 		}
 		uploads.Go(func() (err error) {
-			var content *s3source.Reader
+			var content *s3client.Reader
 			if len(parts) == 1 {
 				content, err = i.Source.OpenObject(ctx, planned.listed)
 			} else {

@@ -12,7 +12,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/s3client"
 )
 
 // This file has the decisions of a bucket import, without I/O.
@@ -24,7 +24,7 @@ var errNewer = errors.New("the destination has a different version that may be n
 
 // objectCopy is the copy of one version of an object.
 type objectCopy struct {
-	listed s3source.Entry
+	listed s3client.Entry
 	key    string
 	// condition holds while the destination has the content that it had when the copy was planned.
 	condition client.Condition
@@ -45,7 +45,7 @@ func (c *objectCopy) getModifiedAt() time.Time {
 	return c.listed.ModifiedAt
 }
 
-func (c *objectCopy) getAttributes(source *s3source.Headers) client.Attributes {
+func (c *objectCopy) getAttributes(source *s3client.Headers) client.Attributes {
 	return *cmp.Or(c.restored, &source.Attributes)
 }
 
@@ -94,7 +94,7 @@ func (p copyPolicy) decideCopy(planned objectCopy, existing *client.Info, now ti
 	return decisionCopy
 }
 
-func hasContent(existing *client.Info, listed s3source.Entry) bool {
+func hasContent(existing *client.Info, listed s3client.Entry) bool {
 	return existing.Size == listed.Size &&
 		(formatETag(existing.MD5, existing.GetPartCount()) == strings.ToLower(listed.ETag) || existing.Attributes.Metadata[sourceETagName] == listed.ETag)
 }
@@ -124,14 +124,14 @@ func parseETag(etag string) (partCount int, isMD5 bool) {
 
 // verifyETag compares the ETag that the copy will have with the listed one. If they differ because the listed
 // one is opaque, it records that one in headers, so that a later run recognizes the version.
-func verifyETag(listed s3source.Entry, headers *s3source.Headers, digest [md5.Size]byte, partCount int, hasOpaqueETags bool) (isVerified bool, err error) {
+func verifyETag(listed s3client.Entry, headers *s3client.Headers, digest [md5.Size]byte, partCount int, hasOpaqueETags bool) (isVerified bool, err error) {
 	etag := formatETag(digest, partCount)
 	if strings.EqualFold(etag, listed.ETag) {
 		return true, nil
 	}
 	listedPartCount, isMD5 := parseETag(listed.ETag)
 	if isMD5 && listedPartCount == partCount && !headers.IsEncrypted && !hasOpaqueETags {
-		return false, fmt.Errorf("%w: the content has the MD5 %s, and the ETag is %s; if the source's ETags are no MD5s, pass --opaque-etags", s3source.ErrMismatch, etag, listed.ETag)
+		return false, fmt.Errorf("%w: the content has the MD5 %s, and the ETag is %s; if the source's ETags are no MD5s, pass --opaque-etags", s3client.ErrMismatch, etag, listed.ETag)
 	}
 	if listed.ETag != "" {
 		headers.SetMetadata(sourceETagName, listed.ETag)

@@ -9,7 +9,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/s3client"
 )
 
 // resolveLocations makes both locations names if the source has siblings, and otherwise directories. Deletes
@@ -28,7 +28,7 @@ func (i *bucketImporter) resolveLocations(ctx context.Context) error {
 }
 
 // findEntry returns an object that location selects in the source, or nil.
-func (i *bucketImporter) findEntry(ctx context.Context, location Location) (*s3source.Entry, error) {
+func (i *bucketImporter) findEntry(ctx context.Context, location Location) (*s3client.Entry, error) {
 	if entry, err := i.Source.FindEntry(ctx, location.getDirectory().Prefix); entry != nil || err != nil {
 		return entry, err
 	}
@@ -36,14 +36,14 @@ func (i *bucketImporter) findEntry(ctx context.Context, location Location) (*s3s
 }
 
 // findSibling returns a sibling of location in the source, or nil if the source's credential can read none.
-func (i *bucketImporter) findSibling(ctx context.Context, location Location) (*s3source.Entry, error) {
+func (i *bucketImporter) findSibling(ctx context.Context, location Location) (*s3client.Entry, error) {
 	keys, prefixes := location.getSiblings()
 	for index, name := range slices.Concat(prefixes, keys) {
 		find := i.Source.FindEntry
 		if index >= len(prefixes) {
 			find = i.Source.LookUpKey
 		}
-		if entry, err := find(ctx, name); entry != nil || err != nil && !s3source.IsDenied(err) {
+		if entry, err := find(ctx, name); entry != nil || err != nil && !s3client.IsDenied(err) {
 			return entry, err
 		}
 	}
@@ -74,7 +74,7 @@ func (i *bucketImporter) checkSource(ctx context.Context) error {
 }
 
 // checkNotShared returns nil only if the destination's store shows that it lacks this version of listed under the same key.
-func (i *bucketImporter) checkNotShared(ctx context.Context, listed *s3source.Entry) error {
+func (i *bucketImporter) checkNotShared(ctx context.Context, listed *s3client.Entry) error {
 	bucket := i.Destination.Bucket
 	results := retryingLister{i.store}.HeadBatch(ctx, bucket, []string{listed.Key})
 	switch existing, err := results[0].Info, results[0].Err; {
@@ -87,14 +87,14 @@ func (i *bucketImporter) checkNotShared(ctx context.Context, listed *s3source.En
 	return nil
 }
 
-func (i *bucketImporter) listSource(ctx context.Context) iter.Seq2[[]s3source.Entry, error] {
+func (i *bucketImporter) listSource(ctx context.Context) iter.Seq2[[]s3client.Entry, error] {
 	return i.listPartition(ctx, i.Partition)
 }
 
-func (i *bucketImporter) listPartition(ctx context.Context, partition Partition) iter.Seq2[[]s3source.Entry, error] {
-	findKey := func(key string) (*s3source.Entry, error) { return i.Source.LookUpKey(ctx, key) }
+func (i *bucketImporter) listPartition(ctx context.Context, partition Partition) iter.Seq2[[]s3client.Entry, error] {
+	findKey := func(key string) (*s3client.Entry, error) { return i.Source.LookUpKey(ctx, key) }
 	return partition.listScope(tile.Scope(i.SourceLocation.Prefix), findKey,
-		func(prefix, delimiter string) iter.Seq2[[]s3source.Entry, error] {
+		func(prefix, delimiter string) iter.Seq2[[]s3client.Entry, error] {
 			return i.Source.ListPages(ctx, prefix, delimiter)
 		})
 }

@@ -17,7 +17,8 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/testing/clustertest"
 	"stripeseal/internal/tools/localcluster"
-	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/s3client"
 )
 
 // importTrial is a fakeSource and a new bucket of a real cluster.
@@ -50,7 +51,7 @@ func TestImportBucket(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := startFakeSource(t, "a/1", "a/2", "a-b/1", "a.txt", "b/1", "b/2", "c")
-			bucket, err := s3source.NewBucket(s3source.Config{
+			bucket, err := s3client.NewBucket(s3client.Config{
 				Endpoints: []string{source.url}, Region: "region", Bucket: "source", AccessKey: "access", SecretKey: "secret", Timeout: 3 * time.Second,
 			})
 			requireNoError(t, err)
@@ -61,13 +62,13 @@ func TestImportBucket(t *testing.T) {
 	}
 }
 
-func (r *importTrial) runImport() (Summary, error) {
+func (r *importTrial) runImport() (progress.Summary, error) {
 	r.failures = map[string]string{}
 	return ImportBucket(r.Context(), r.store, r.job, recordFailures(r.failures))
 }
 
 // requireSummary ignores FoundCount and CopiedBytes.
-func (r *importTrial) requireSummary(expected Summary) {
+func (r *importTrial) requireSummary(expected progress.Summary) {
 	r.Helper()
 	summary, err := r.runImport()
 	expected.FoundCount, expected.CopiedBytes = expected.GetFinishedCount(), summary.CopiedBytes
@@ -134,7 +135,7 @@ func testUnusualKeys(r *importTrial) {
 	}})
 	longKey := strings.Repeat("k", 1024)
 	r.putObject(longKey, sourceObject{})
-	r.requireSummary(Summary{CopiedCount: 16, FailureCount: 1})
+	r.requireSummary(progress.Summary{CopiedCount: 16, FailureCount: 1})
 	checkFailures(r.T, r.failures, map[string]string{longKey: "key has 1029 bytes"})
 	attributes := r.requireCopies(longKey)["empty"].Attributes
 	if expected := "{image/jpeg gzip inline de no-store 0 CRC32 [0 0 0 0] map[scanner:7]}"; fmt.Sprint(attributes) != expected {
@@ -143,19 +144,19 @@ func testUnusualKeys(r *importTrial) {
 }
 
 func testChanges(r *importTrial) {
-	r.requireSummary(Summary{CopiedCount: 7})
+	r.requireSummary(progress.Summary{CopiedCount: 7})
 	r.takeReadCount()
-	r.requireSummary(Summary{CurrentCount: 7})
+	r.requireSummary(progress.Summary{CurrentCount: 7})
 	if count := r.takeReadCount(); count != 0 {
 		r.Fatalf("the second run read %d objects", count)
 	}
 	r.putObject("a/1", sourceObject{content: []byte("CONTENT of a/1")})
 	r.putObject("a/2", sourceObject{content: []byte("content of a/2"), modifiedAt: sourceTime.Add(time.Millisecond), headers: map[string]string{"Content-Type": "text/plain"}})
 	r.putCopy("copy/c")
-	r.requireSummary(Summary{CopiedCount: 2, CurrentCount: 4, FailureCount: 1})
+	r.requireSummary(progress.Summary{CopiedCount: 2, CurrentCount: 4, FailureCount: 1})
 	checkFailures(r.T, r.failures, map[string]string{"c": "--overwrite-newer"})
 	r.job.OverwritesNewer = true
-	r.requireSummary(Summary{CopiedCount: 1, CurrentCount: 6})
+	r.requireSummary(progress.Summary{CopiedCount: 1, CurrentCount: 6})
 	if contentType := r.requireCopies()["a/2"].Attributes.ContentType; contentType != "text/plain" {
 		r.Fatalf("the content type is %q", contentType)
 	}
@@ -176,7 +177,7 @@ func testChanges(r *importTrial) {
 		}
 		return false
 	})
-	r.requireSummary(Summary{CopiedCount: 1, CurrentCount: 7, VanishedCount: 1, FailureCount: 1})
+	r.requireSummary(progress.Summary{CopiedCount: 1, CurrentCount: 7, VanishedCount: 1, FailureCount: 1})
 	checkFailures(r.T, r.failures, map[string]string{"raced": "--overwrite-newer"})
 	requireNoError(r.T, r.store.Delete(r.Context(), r.job.Destination.Bucket, "copy/raced"))
 	r.requireCopies("raced")
@@ -192,14 +193,14 @@ func testETags(r *importTrial) {
 	r.putObject("damaged large", sourceObject{content: generateContent(5 << 20), etag: falseMD5})
 	r.putObject("damaged parts", sourceObject{content: generateContent(6 << 20), etag: falseMD5 + "-2", partSize: 5 << 20})
 	r.putObject("checksum", sourceObject{content: []byte("1"), etag: "opaque", headers: map[string]string{"X-Amz-Checksum-Crc32": "AAAAAA=="}})
-	r.requireSummary(Summary{CopiedCount: 11, UnverifiedCount: 4, FailureCount: 4})
+	r.requireSummary(progress.Summary{CopiedCount: 11, UnverifiedCount: 4, FailureCount: 4})
 	checkFailures(r.T, r.failures, map[string]string{"damaged": "--opaque-etags", "damaged large": "--opaque-etags", "damaged parts": "--opaque-etags", "checksum": "checksum did not match"})
 	r.requireCopies("damaged", "damaged large", "damaged parts", "checksum")
 
 	r.job.HasOpaqueETags = true
 	r.putObject("opaque", sourceObject{content: []byte("2"), etag: "version-2"})
-	r.requireSummary(Summary{CopiedCount: 4, UnverifiedCount: 4, CurrentCount: 10, FailureCount: 1})
-	r.requireSummary(Summary{CurrentCount: 14, FailureCount: 1})
+	r.requireSummary(progress.Summary{CopiedCount: 4, UnverifiedCount: 4, CurrentCount: 10, FailureCount: 1})
+	r.requireSummary(progress.Summary{CurrentCount: 14, FailureCount: 1})
 	r.requireCopies("checksum")
 }
 
@@ -215,10 +216,10 @@ func testParts(r *importTrial) {
 		}
 		return writeS3Error(writer, http.StatusForbidden, "AccessDenied")
 	})
-	r.requireSummary(Summary{CopiedCount: 8, FailureCount: 1})
+	r.requireSummary(progress.Summary{CopiedCount: 8, FailureCount: 1})
 	r.setIntercept(nil)
 	r.takeReadCount()
-	r.requireSummary(Summary{CopiedCount: 1, CurrentCount: 8})
+	r.requireSummary(progress.Summary{CopiedCount: 1, CurrentCount: 8})
 	if count := r.takeReadCount(); count != 1 {
 		r.Fatalf("the second run read %d parts, expected 1", count)
 	}
@@ -286,7 +287,7 @@ func testFailedReads(r *importTrial) {
 }
 
 func testFailedListings(r *importTrial) {
-	r.requireSummary(Summary{CopiedCount: 7})
+	r.requireSummary(progress.Summary{CopiedCount: 7})
 	r.putCopy("copy/0")
 	r.job.Deletes = true
 	for _, failure := range []struct {
@@ -318,15 +319,15 @@ func testFailedListings(r *importTrial) {
 }
 
 func testDeletes(r *importTrial) {
-	r.requireSummary(Summary{CopiedCount: 7})
+	r.requireSummary(progress.Summary{CopiedCount: 7})
 	r.putCopy("outside")
 	r.runLocked(func() { delete(r.objects, "a/2"); delete(r.objects, "c") })
-	r.requireSummary(Summary{CurrentCount: 5})
+	r.requireSummary(progress.Summary{CurrentCount: 5})
 
 	var actions []string
 	r.job.Deletes, r.job.OnDryRun = true, func(action, key string) { actions = append(actions, action+" "+key) }
 	r.putObject("d", sourceObject{})
-	r.requireSummary(Summary{CopiedCount: 1, CurrentCount: 5, DeletedCount: 2})
+	r.requireSummary(progress.Summary{CopiedCount: 1, CurrentCount: 5, DeletedCount: 2})
 	if fmt.Sprint(actions) != "[copy copy/d delete copy/a/2 delete copy/c]" {
 		r.Fatalf("the dry run has the actions %q", actions)
 	}
@@ -345,7 +346,7 @@ func testDeletes(r *importTrial) {
 		}
 		return key == ""
 	})
-	r.requireSummary(Summary{CurrentCount: 5, DeletedCount: 2})
+	r.requireSummary(progress.Summary{CurrentCount: 5, DeletedCount: 2})
 	r.requireCopies()
 	_, err := r.store.Head(r.Context(), r.job.Destination.Bucket, "outside")
 	requireNoError(r.T, err)
@@ -362,14 +363,14 @@ func testPartitions(r *importTrial) {
 			object.modifiedAt = object.modifiedAt.Add(time.Second)
 			r.putObject(key, object)
 		}
-		var total Summary
+		var total progress.Summary
 		for index := range 3 {
 			r.job.Partition = Partition{Index: index, Count: 3, Depth: depth}
 			summary, err := r.runImport()
 			if requireNoError(r.T, err); summary.CopiedCount == 0 {
 				r.Fatalf("partition %d at depth %d is empty", index, depth)
 			}
-			total.add(summary)
+			total.Add(summary)
 		}
 		if total.FoundCount != 67 || total.CopiedCount != 67 || total.DeletedCount != 3*int64(min(depth, 1)) {
 			r.Fatalf("the partitions at depth %d have the total %+v", depth, total)
@@ -386,17 +387,17 @@ func testLifecycle(r *importTrial) {
 	rules := []client.LifecycleRule{{IsEnabled: true, Prefix: "copy/b/", Age: 24 * time.Hour}}
 	requireNoError(r.T, r.store.CreateBucket(r.Context(), bucket), r.store.SetBucketLifecycle(r.Context(), bucket, rules))
 	r.putObject("b/recent", sourceObject{modifiedAt: time.Now().Add(-time.Hour).Truncate(time.Second)})
-	r.requireSummary(Summary{CopiedCount: 6, ExpiredCount: 2})
+	r.requireSummary(progress.Summary{CopiedCount: 6, ExpiredCount: 2})
 	r.requireCopies("b/1", "b/2")
 }
 
 func testLegalHolds(r *importTrial) {
-	r.requireSummary(Summary{CopiedCount: 7})
+	r.requireSummary(progress.Summary{CopiedCount: 7})
 	requireNoError(r.T, r.store.SetLegalHolds(r.Context(), r.job.Destination.Bucket, client.LegalHold{Prefix: "copy/a/", Name: "case", Reason: "test"}))
 	for _, key := range []string{"a/1", "b/1"} {
 		r.putObject(key, sourceObject{content: []byte("changed")})
 	}
-	r.requireSummary(Summary{CopiedCount: 1, CurrentCount: 5, FailureCount: 1})
+	r.requireSummary(progress.Summary{CopiedCount: 1, CurrentCount: 5, FailureCount: 1})
 	checkFailures(r.T, r.failures, map[string]string{"a/1": "hold"})
 
 	r.runLocked(func() { delete(r.objects, "a/1"); delete(r.objects, "b/1") })

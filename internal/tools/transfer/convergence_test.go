@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/tools/progress"
 )
 
 // overloadedStore refuses the first read of each key, and the first request for each later page.
@@ -46,10 +47,10 @@ func TestExportRepeatsRefusedReads(t *testing.T) {
 
 // The source's tile is put again with the same content, and the hold keeps the copy's time.
 func testHeldCopyOfARepeatedPut(r *importTrial) {
-	r.requireSummary(Summary{CopiedCount: 7})
+	r.requireSummary(progress.Summary{CopiedCount: 7})
 	requireNoError(r.T, r.store.SetLegalHolds(r.Context(), r.job.Destination.Bucket, client.LegalHold{Prefix: "copy/", Name: "case", Reason: "test"}))
 	r.putObject("c", sourceObject{content: []byte("content of c"), modifiedAt: sourceTime.Add(time.Hour)})
-	r.requireSummary(Summary{CurrentCount: 7})
+	r.requireSummary(progress.Summary{CurrentCount: 7})
 }
 
 func testEmptyLastPart(r *importTrial) {
@@ -64,7 +65,7 @@ func testEmptyLastPart(r *importTrial) {
 		}
 		return isLastPart
 	})
-	r.requireSummary(Summary{CopiedCount: 8})
+	r.requireSummary(progress.Summary{CopiedCount: 8})
 	if info := r.requireCopies()["parts"]; formatETag(info.MD5, info.GetPartCount()) != etag {
 		r.Errorf("the copy has the ETag %s, expected %s", formatETag(info.MD5, info.GetPartCount()), etag)
 	}

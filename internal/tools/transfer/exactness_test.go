@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	"stripeseal/client"
+	"stripeseal/internal/tools/sourcefile"
 )
 
 func TestImportSkipsTheTemporaryFileOfAKilledExport(t *testing.T) {
-	store, directory := newMemoryStore(nil), createTree(t, map[string]string{"a": "whole", reservedPrefix + rand.Text(): "wh"})
+	store, directory := newMemoryStore(nil), createTree(t, map[string]string{"a": "whole", sourcefile.ReservedPrefix + rand.Text(): "wh"})
 	summary, err := Import(t.Context(), store, directory, Location{Bucket: "bucket"}, recordFailures(nil))
 	if err != nil || len(store.tiles) != 1 {
 		t.Errorf("the summary is %+v with the error %v, expected one tile", summary, err)

@@ -21,6 +21,7 @@ import (
 	"stripeseal/internal/base/durable"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/tools/progress"
 )
 
 var errFileAndDirectory = errors.New("a path is both a file and a directory; remove what the output directory has there, or export to an empty directory")
@@ -30,7 +31,7 @@ var errFileAndDirectory = errors.New("a path is both a file and a directory; rem
 const syncConcurrency = 32
 
 type exporter struct {
-	tracker
+	progress.Tracker
 	store     Store
 	source    Location
 	root      *os.Root
@@ -59,9 +60,9 @@ func ResolveExportSource(ctx context.Context, store Lister, source Location) (Lo
 // The path of a file is its key after the last slash of source.Prefix.
 // It never writes outside outputDirectory, or through a link at a file's own name.
 // What a file cannot hold of its tile goes into the manifest of its directory, for Import.
-// A nil error implies that the copies are durable, but not that Summary.FailureCount is zero.
+// A nil error implies that the copies are durable, but not that progress.Summary.FailureCount is zero.
 // It deletes no file, but fails after the copy if outputDirectory has other files, whose paths observer gets.
-func Export(ctx context.Context, store Store, source Location, outputDirectory string, observer Observer) (Summary, error) {
+func Export(ctx context.Context, store Store, source Location, outputDirectory string, observer progress.Observer) (progress.Summary, error) {
 	summary, err := ExportAndMerge(ctx, store, source, outputDirectory, observer)
 	if err == nil && summary.FailureCount == 0 {
 		err = checkExportedFiles(ctx, store, source, outputDirectory, summary.CopiedCount, observer)
@@ -70,23 +71,23 @@ func Export(ctx context.Context, store Store, source Location, outputDirectory s
 }
 
 // ExportAndMerge is Export, but accepts other files in outputDirectory.
-func ExportAndMerge(ctx context.Context, store Store, source Location, outputDirectory string, observer Observer) (Summary, error) {
+func ExportAndMerge(ctx context.Context, store Store, source Location, outputDirectory string, observer progress.Observer) (progress.Summary, error) {
 	selection := tile.Selection{Prefix: source.Prefix}
 	getNextPage, stopListing := iter.Pull2(ListSelection(ctx, retryingLister{store}, source.Bucket, selection))
 	defer stopListing()
 	page, err, hasPage := getNextPage()
 	if err != nil {
-		return Summary{}, fmt.Errorf("list the bucket %q: %w", source.Bucket, err)
+		return progress.Summary{}, fmt.Errorf("list the bucket %q: %w", source.Bucket, err)
 	}
 	if !hasPage && source.Prefix != "" {
-		return Summary{}, fmt.Errorf("no key in the bucket %q is selected by %q", source.Bucket, source.Prefix)
+		return progress.Summary{}, fmt.Errorf("no key in the bucket %q is selected by %q", source.Bucket, source.Prefix)
 	}
-	e := &exporter{tracker: tracker{observer: observer}, store: store, source: source}
+	e := &exporter{Tracker: progress.Tracker{Observer: observer}, store: store, source: source}
 	if err = durable.MkdirAll(outputDirectory, 0o777); err == nil {
 		e.root, err = os.OpenRoot(outputDirectory)
 	}
 	if err != nil {
-		return Summary{}, fmt.Errorf("open the output directory %q: %w", outputDirectory, errors.Unwrap(err))
+		return progress.Summary{}, fmt.Errorf("open the output directory %q: %w", outputDirectory, errors.Unwrap(err))
 	}
 	defer e.root.Close()
 	e.wasEmpty = isEmptyDirectory(e.root)
@@ -95,7 +96,7 @@ func ExportAndMerge(ctx context.Context, store Store, source Location, outputDir
 	downloads.SetLimit(batchConcurrency)
 	var namer fileNamer
 	for hasPage && err == nil {
-		e.addProgress(len(page), 0, 0)
+		e.AddProgress(len(page), 0, 0)
 		for _, batch := range e.splitPage(page, &namer) {
 			downloads.Go(func() error { return e.downloadBatch(ctx, batch) })
 		}
@@ -108,7 +109,7 @@ func ExportAndMerge(ctx context.Context, store Store, source Location, outputDir
 	if downloadError := downloads.Wait(); downloadError != nil {
 		err = downloadError
 	}
-	return e.summary, err
+	return e.Summary, err
 }
 
 // download is the keys of one read, and the file of each.
@@ -148,7 +149,7 @@ func (e *exporter) downloadBatch(ctx context.Context, batch download) error {
 		name := path.Clean(batch.files[start].directory)
 		if directory, err := e.openDirectory(name); err != nil {
 			for _, key := range batch.keys[start:end] {
-				e.addFailure(key, err)
+				e.AddFailure(key, err)
 			}
 		} else {
 			part := download{batch.keys[start:end], batch.files[start:end]}
@@ -168,7 +169,7 @@ func (e *exporter) syncDirectories(names []string) error {
 		for ; !isSynced[name]; name = path.Dir(name) {
 			isSynced[name] = true
 			if err := syncPath(e.root, name); err != nil {
-				failures = append(failures, fmt.Errorf("sync the directory %q: %w", name, removePath(err)))
+				failures = append(failures, fmt.Errorf("sync the directory %q: %w", name, progress.RemovePath(err)))
 			}
 		}
 	}
@@ -208,7 +209,7 @@ func (e *exporter) writeFiles(
 			err = e.checkDuplicateFiles(key, batch.files[index])
 		}
 		if err != nil {
-			e.addFailure(key, err)
+			e.AddFailure(key, err)
 			continue
 		}
 		writtenKeys = append(writtenKeys, key)
@@ -219,11 +220,11 @@ func (e *exporter) writeFiles(
 	}
 	if err := e.manifests.appendManifest(directory, records); err != nil {
 		for _, key := range writtenKeys {
-			e.addFailure(key, fmt.Errorf("write %s: %w", manifestName, err))
+			e.AddFailure(key, fmt.Errorf("write %s: %w", manifestName, err))
 		}
 		return storeError
 	}
-	e.addProgress(0, len(writtenKeys), writtenBytes)
+	e.AddProgress(0, len(writtenKeys), writtenBytes)
 	return storeError
 }
 

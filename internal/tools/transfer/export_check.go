@@ -8,12 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"stripeseal/internal/tools/progress"
 )
 
 var errExtraFile = errors.New("the source has no tile for this file")
 
 // checkExportedFiles returns an error unless an import of outputDirectory would store exactly the writtenCount files of an export.
-func checkExportedFiles(ctx context.Context, store Store, source Location, outputDirectory string, writtenCount int64, observer Observer) error {
+func checkExportedFiles(ctx context.Context, store Store, source Location, outputDirectory string, writtenCount int64, observer progress.Observer) error {
 	var fileCount int64
 	err := visitDirectories(ctx, outputDirectory, "", func(_, _ string, names []string) { fileCount += int64(len(names)) })
 	switch {

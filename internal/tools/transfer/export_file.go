@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"stripeseal/internal/base/durable"
+	"stripeseal/internal/tools/sourcefile"
 )
 
 // writeFile creates a new file, so that it cannot write through a symbolic or hard link.
@@ -53,7 +54,7 @@ func replaceFile(directory *os.Root, name string, content io.Reader) error {
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("the destination is a symbolic link or a special file (mode %v)", info.Mode())
 	}
-	temporaryName := reservedPrefix + rand.Text()
+	temporaryName := sourcefile.ReservedPrefix + rand.Text()
 	if err := createFile(directory, temporaryName, content, info != nil); err != nil {
 		return err
 	}

@@ -5,19 +5,19 @@ import (
 	"crypto/md5"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/sourcefile"
 )
 
 type sourceFile struct {
@@ -37,7 +37,7 @@ func (f *sourceFile) verifyContent(computeMD5 func() [md5.Size]byte) (client.Att
 }
 
 type importer struct {
-	tracker
+	progress.Tracker
 	store       Store
 	destination Location
 	uploads     *errgroup.Group
@@ -51,25 +51,25 @@ type importer struct {
 
 // Import copies the regular files below inputDirectory to the directory of destination, whose bucket it creates if
 // needed. It does not follow symbolic links below inputDirectory. A nil error does not imply that
-// Summary.FailureCount is zero.
-func Import(ctx context.Context, store Store, inputDirectory string, destination Location, observer Observer) (Summary, error) {
+// progress.Summary.FailureCount is zero.
+func Import(ctx context.Context, store Store, inputDirectory string, destination Location, observer progress.Observer) (progress.Summary, error) {
 	entries, err := os.ReadDir(inputDirectory)
 	if err != nil {
-		return Summary{}, fmt.Errorf("read the directory %q: %w", inputDirectory, errors.Unwrap(err))
+		return progress.Summary{}, fmt.Errorf("read the directory %q: %w", inputDirectory, errors.Unwrap(err))
 	}
 	if err := ensureBucket(ctx, store, destination.Bucket); err != nil {
-		return Summary{}, err
+		return progress.Summary{}, err
 	}
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.SetLimit(batchConcurrency)
-	i := &importer{tracker: tracker{observer: observer}, store: store, destination: destination, uploads: uploads, duplicates: map[string]string{}}
+	i := &importer{Tracker: progress.Tracker{Observer: observer}, store: store, destination: destination, uploads: uploads, duplicates: map[string]string{}}
 	i.batches.startBatch = func(batch []sourceFile, byteCount int) { i.startUpload(uploadContext, batch, byteCount) }
 	i.addEntries(uploadContext, inputDirectory, destination.getDirectory().Prefix, entries)
 	i.batches.flush()
 	if err = uploads.Wait(); err == nil {
 		err = ctx.Err()
 	}
-	return i.summary, err
+	return i.Summary, err
 }
 
 func (i *importer) addEntries(ctx context.Context, directory, prefix string, entries []fs.DirEntry) {
@@ -82,7 +82,7 @@ func (i *importer) addEntries(ctx context.Context, directory, prefix string, ent
 	i.addDuplicates(directory, entries, records)
 	for chunk := range slices.Chunk(entries, maxBatchFileCount) {
 		infos, errs := make([]fs.FileInfo, len(chunk)), make([]error, len(chunk))
-		runConcurrently(len(chunk), func(index int) { infos[index], errs[index] = chunk[index].Info() })
+		sourcefile.RunConcurrently(len(chunk), func(index int) { infos[index], errs[index] = chunk[index].Info() })
 		for index, entry := range chunk {
 			if ctx.Err() != nil {
 				return
@@ -95,8 +95,8 @@ func (i *importer) addEntries(ctx context.Context, directory, prefix string, ent
 				err = i.addEntry(ctx, entryPath, prefix, infos[index], records[entry.Name()])
 			}
 			if err != nil {
-				i.addProgress(1, 0, 0)
-				i.addFailure(entryPath, err)
+				i.AddProgress(1, 0, 0)
+				i.AddFailure(entryPath, err)
 			}
 		}
 	}
@@ -139,7 +139,7 @@ func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info 
 	}
 	file := sourceFile{path: entryPath, key: key, size: int(info.Size()), record: record}
 	if file.size > i.store.GetMaxTileSize() {
-		i.addProgress(1, 0, 0)
+		i.AddProgress(1, 0, 0)
 		i.uploads.Go(func() error { return i.uploadLargeFile(ctx, file) })
 		return nil
 	}
@@ -152,7 +152,7 @@ func (i *importer) startUpload(ctx context.Context, batch []sourceFile, byteCoun
 	if ctx.Err() != nil {
 		return
 	}
-	i.addProgress(len(batch), 0, 0)
+	i.AddProgress(len(batch), 0, 0)
 	i.uploads.Go(func() error { return i.uploadBatch(ctx, batch, byteCount) })
 }
 
@@ -167,15 +167,15 @@ func (i *importer) uploadBatch(ctx context.Context, files []sourceFile, byteCoun
 		tiles[index] = client.Tile{Key: file.key, Data: buffer[: file.size : file.size+1]}
 		buffer = buffer[file.size+1:]
 	}
-	runConcurrently(len(files), func(index int) {
-		if errs[index] = readFile(files[index].path, tiles[index].Data); errs[index] == nil {
+	sourcefile.RunConcurrently(len(files), func(index int) {
+		if errs[index] = sourcefile.Read(files[index].path, tiles[index].Data); errs[index] == nil {
 			tiles[index].Attributes, errs[index] = files[index].verifyContent(func() [md5.Size]byte { return md5.Sum(tiles[index].Data) })
 		}
 	})
 	readCount := 0
 	for index, err := range errs {
 		if err != nil {
-			i.addFailure(files[index].path, err)
+			i.AddFailure(files[index].path, err)
 			continue
 		}
 		files[readCount], tiles[readCount] = files[index], tiles[index]
@@ -195,39 +195,17 @@ func (i *importer) uploadTiles(ctx context.Context, files []sourceFile, tiles []
 		return false, nil
 	}
 	results, wasRepeated := runWithRetries(ctx, tiles, func(tiles []client.Tile) []client.Result { return i.store.Upload(ctx, i.destination.Bucket, tiles) })
-	var copied Summary
+	var copied progress.Summary
 	for index, result := range results {
 		switch {
 		case result.Err == nil:
-			copied.add(Summary{CopiedCount: 1, CopiedBytes: int64(files[index].size)})
+			copied.Add(progress.Summary{CopiedCount: 1, CopiedBytes: int64(files[index].size)})
 		case isTileError(result.Err):
-			i.addFailure(files[index].path, result.Err)
+			i.AddFailure(files[index].path, result.Err)
 		default:
 			err = fmt.Errorf("upload %q: %w", files[index].path, result.Err)
 		}
 	}
-	i.addSummary(copied)
+	i.AddSummary(copied)
 	return wasRepeated, err
-}
-
-func openSource(filePath string) (*os.File, error) {
-	// O_NONBLOCK saves os.OpenFile's fcntl calls, and prevents blocking on a file that became a FIFO.
-	return os.OpenFile(filePath, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
-}
-
-// readFile fills content, which has capacity for one more byte, from a file of exactly its length.
-func readFile(filePath string, content []byte) error {
-	file, err := openSource(filePath)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	size, err := io.ReadAtLeast(file, content[:len(content)+1], max(1, len(content)))
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-		return err
-	}
-	if size != len(content) {
-		return fmt.Errorf("the size changed from %d bytes during the import", len(content))
-	}
-	return nil
 }

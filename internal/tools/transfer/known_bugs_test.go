@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"stripeseal/internal/testing/knownbug"
+	"stripeseal/internal/tools/progress"
 )
 
 func TestKnownBugFileWithoutARecordIsNotVerified(t *testing.T) {
@@ -23,7 +24,7 @@ func TestKnownBugFileWithoutARecordIsNotVerified(t *testing.T) {
 
 // The source has the tile at all times, but never on the page that is being listed.
 func testKnownBugRepeatedRenames(r *importTrial) {
-	r.requireSummary(Summary{CopiedCount: 7})
+	r.requireSummary(progress.Summary{CopiedCount: 7})
 	name := "c"
 	r.setIntercept(func(_ http.ResponseWriter, request *http.Request, _ string) bool {
 		r.runLocked(func() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/tools/sourcefile"
 )
 
 var errSizeChanged = errors.New("the size changed during the import")
@@ -26,10 +27,10 @@ func (i *importer) uploadLargeFile(ctx context.Context, file sourceFile) error {
 		}
 		switch {
 		case err == nil:
-			i.addProgress(0, 1, int64(file.size))
+			i.AddProgress(0, 1, int64(file.size))
 			return nil
 		case isFileError || isTileError(err) || errors.Is(err, errSizeChanged) || errors.Is(err, errContentChanged):
-			i.addFailure(file.path, err)
+			i.AddFailure(file.path, err)
 			return nil
 		case !isRepeatable(err) || time.Now().After(deadline):
 			return fmt.Errorf("upload %q: %w", file.path, err)
@@ -39,7 +40,7 @@ func (i *importer) uploadLargeFile(ctx context.Context, file sourceFile) error {
 }
 
 func (i *importer) putFile(ctx context.Context, file sourceFile) error {
-	content, err := openSource(file.path)
+	content, err := sourcefile.Open(file.path)
 	if err != nil {
 		return err
 	}

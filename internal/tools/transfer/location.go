@@ -3,7 +3,6 @@ package transfer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -21,12 +20,9 @@ type Location struct {
 }
 
 // UnmarshalText parses BUCKET[/PREFIX].
-func (l *Location) UnmarshalText(text []byte) error {
-	l.Bucket, l.Prefix, _ = strings.Cut(string(text), "/")
-	if l.Bucket == "" || strings.Contains(l.Bucket, ":") {
-		return fmt.Errorf("location %q is invalid; expected BUCKET or BUCKET/PREFIX", text)
-	}
-	return nil
+func (l *Location) UnmarshalText(text []byte) (err error) {
+	l.Bucket, l.Prefix, err = tile.ParseLocation(string(text))
+	return err
 }
 
 func (l Location) isDirectory() bool { return tile.Scope(l.Prefix).IsDirectory() }

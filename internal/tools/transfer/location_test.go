@@ -8,6 +8,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/tools/progress"
 )
 
 // keysOfName has every kind of key that the name "a/S1" selects, in byte order.
@@ -37,21 +38,21 @@ func testImportByName(r *importTrial) {
 	r.job.SourceLocation.Prefix = "a/S1"
 	r.requireError("end the destination with a name")
 	r.job.Destination.Prefix, r.job.Deletes = "T", true
-	r.requireSummary(Summary{CopiedCount: 5})
+	r.requireSummary(progress.Summary{CopiedCount: 5})
 	r.requireKeys("T", "T.dzi", "T/notes", "T_files/0/0_0", "T_files/1/0_0")
 
 	_, err := r.store.Put(r.Context(), r.job.Destination.Bucket, client.Tile{Key: "T2.dzi"})
 	requireNoError(r.T, err)
 	r.runLocked(func() { delete(r.objects, "a/S1"); delete(r.objects, "a/S1_files/1/0_0") })
-	r.requireSummary(Summary{CurrentCount: 3, DeletedCount: 2})
+	r.requireSummary(progress.Summary{CurrentCount: 3, DeletedCount: 2})
 	r.requireKeys("T.dzi", "T/notes", "T2.dzi", "T_files/0/0_0")
 
 	// A source without any sibling is no reason to delete a slide.
 	r.runLocked(func() { delete(r.objects, "a/S1.dzi"); delete(r.objects, "a/S1_files/0/0_0") })
-	r.requireSummary(Summary{CurrentCount: 1})
+	r.requireSummary(progress.Summary{CurrentCount: 1})
 
 	r.job.SourceLocation.Prefix, r.job.Destination.Prefix = "a/S10.dzi", "U.dzi"
-	r.requireSummary(Summary{CopiedCount: 1})
+	r.requireSummary(progress.Summary{CopiedCount: 1})
 	r.requireKeys("T.dzi", "T/notes", "T2.dzi", "T_files/0/0_0", "U.dzi")
 }
 
@@ -77,9 +78,9 @@ func testDeniedSiblings(r *importTrial) {
 		})
 	}
 	limitCredential("a/S1/")
-	r.requireSummary(Summary{CopiedCount: 1})
+	r.requireSummary(progress.Summary{CopiedCount: 1})
 	limitCredential("a/S1")
-	r.requireSummary(Summary{CopiedCount: 4, CurrentCount: 1})
+	r.requireSummary(progress.Summary{CopiedCount: 4, CurrentCount: 1})
 	r.requireKeys(keysOfName...)
 }
 

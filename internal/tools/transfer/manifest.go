@@ -20,12 +20,13 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/tools/sourcefile"
 )
 
 const (
 	// manifestName is the file that describes the other files of its directory, one JSON record on
 	// each line. A file's last record applies. See docs/internals/formats.md.
-	manifestName    = reservedPrefix + "manifest"
+	manifestName    = sourcefile.ReservedPrefix + "manifest"
 	manifestVersion = 1
 	byteOrderMark   = "\uFEFF"
 )
@@ -219,7 +220,7 @@ func (w *manifestWriter) writeRecords(directory *os.Root, records []manifestReco
 
 // readManifest returns the records of the manifest at manifestPath by file name.
 func readManifest(manifestPath string) (map[string]*manifestRecord, error) {
-	file, err := openSource(manifestPath)
+	file, err := sourcefile.Open(manifestPath)
 	if err != nil {
 		return nil, err
 	}

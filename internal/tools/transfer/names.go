@@ -8,18 +8,18 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"stripeseal/internal/tools/sourcefile"
 )
 
 const (
-	// reservedPrefix starts the names of the files that an export adds.
-	reservedPrefix = ".stripeseal-"
 	// escapedPrefix starts the name of a file whose key is not a usable path. The manifest has the key.
-	escapedPrefix     = reservedPrefix + "tile-"
+	escapedPrefix     = sourcefile.ReservedPrefix + "tile-"
 	maxFileNameLength = 255
 )
 
 // temporaryNamePattern matches the unfinished files that a killed export leaves.
-var temporaryNamePattern = regexp.MustCompile("^" + regexp.QuoteMeta(reservedPrefix) + "[A-Z2-7]{26,}$")
+var temporaryNamePattern = regexp.MustCompile("^" + regexp.QuoteMeta(sourcefile.ReservedPrefix) + "[A-Z2-7]{26,}$")
 
 // exportedFile is where a tile is written.
 type exportedFile struct {
@@ -31,7 +31,7 @@ type exportedFile struct {
 
 func isUsableName(name string) bool {
 	return name != "" && name != "." && name != ".." && len(name) <= maxFileNameLength &&
-		!strings.Contains(name, "\x00") && !strings.HasPrefix(name, reservedPrefix)
+		!strings.Contains(name, "\x00") && !strings.HasPrefix(name, sourcefile.ReservedPrefix)
 }
 
 func formatEscapedName(relativeKey string) string {

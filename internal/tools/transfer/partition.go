@@ -9,7 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/s3client"
 )
 
 // Partition is the keys that one of several processes copies. Only a key's name decides its partition,
@@ -49,17 +49,17 @@ func (p Partition) contains(relativeKey string) bool {
 }
 
 // pageLister yields the pages of a listing, and ends after an error.
-type pageLister func(prefix, delimiter string) iter.Seq2[[]s3source.Entry, error]
+type pageLister func(prefix, delimiter string) iter.Seq2[[]s3client.Entry, error]
 
 // keyFinder returns the entry of key, or nil.
-type keyFinder func(key string) (*s3source.Entry, error)
+type keyFinder func(key string) (*s3client.Entry, error)
 
 // listScope yields the objects of the partition in scope, and ends after an error. They are in byte order if
 // those of listPages are.
 func (p Partition) listScope(
 	scope tile.Scope, findKey keyFinder, listPages pageLister,
-) iter.Seq2[[]s3source.Entry, error] {
-	return func(yield func([]s3source.Entry, error) bool) {
+) iter.Seq2[[]s3client.Entry, error] {
+	return func(yield func([]s3client.Entry, error) bool) {
 		keys, prefixes := scope.Expand()
 		for _, key := range keys {
 			if !p.contains(key[len(scope):]) {
@@ -68,7 +68,7 @@ func (p Partition) listScope(
 			if entry, err := findKey(key); err != nil {
 				yield(nil, err)
 				return
-			} else if entry != nil && !yield([]s3source.Entry{*entry}, nil) {
+			} else if entry != nil && !yield([]s3client.Entry{*entry}, nil) {
 				return
 			}
 		}
@@ -88,7 +88,7 @@ type partitionWalk struct {
 	partition Partition
 	listPages pageLister
 	root      string
-	yield     func([]s3source.Entry, error) bool
+	yield     func([]s3client.Entry, error) bool
 }
 
 // visitDirectory lists depth levels by directory, and the rest at once. It reports whether the walk continues.
@@ -102,7 +102,7 @@ func (w partitionWalk) visitDirectory(prefix string, depth int) bool {
 			w.yield(nil, err)
 			return false
 		}
-		var objects []s3source.Entry
+		var objects []s3client.Entry
 		for _, entry := range entries {
 			isOwn := w.partition.contains(entry.Key[len(w.root):])
 			switch {
@@ -122,6 +122,6 @@ func (w partitionWalk) visitDirectory(prefix string, depth int) bool {
 	return true
 }
 
-func (w partitionWalk) yieldObjects(objects []s3source.Entry) bool {
+func (w partitionWalk) yieldObjects(objects []s3client.Entry) bool {
 	return len(objects) == 0 || w.yield(objects, nil)
 }

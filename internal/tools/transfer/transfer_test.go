@@ -16,6 +16,8 @@ import (
 	"testing"
 
 	"stripeseal/client"
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/sourcefile"
 )
 
 const testMaxTileSize = 1 << 20
@@ -100,8 +102,8 @@ func (s *memoryStore) List(_ context.Context, _ string, options client.ListOptio
 	return page, nil
 }
 
-func recordFailures(failures map[string]string) Observer {
-	return Observer{OnProgress: func(Summary) {}, OnFailure: func(name string, err error) { failures[name] = err.Error() }}
+func recordFailures(failures map[string]string) progress.Observer {
+	return progress.Observer{OnProgress: func(progress.Summary) {}, OnFailure: func(name string, err error) { failures[name] = err.Error() }}
 }
 
 func requireNoError(t *testing.T, errs ...error) {
@@ -211,7 +213,7 @@ func (s *retainingStore) Upload(ctx context.Context, bucket string, tiles []clie
 func TestImportDoesNotReuseTheBufferOfAnUnknownOutcome(t *testing.T) {
 	store := &retainingStore{memoryStore: newMemoryStore(nil)}
 	directory := createTree(t, map[string]string{"a": "aaaa", "b": "bbbb", "c": "cccc"})
-	uploader := &importer{tracker: tracker{observer: recordFailures(nil)}, store: store}
+	uploader := &importer{Tracker: progress.Tracker{Observer: recordFailures(nil)}, store: store}
 	for _, name := range []string{"a", "b", "c"} {
 		err := uploader.uploadBatch(t.Context(), []sourceFile{{path: filepath.Join(directory, name), key: name, size: 4}}, 4)
 		if expected := map[string]error{"a": client.ErrUnknownOutcome}[name]; !errors.Is(err, expected) {
@@ -232,7 +234,7 @@ func TestImportReportsFilesAndCopiesTheRest(t *testing.T) {
 	summary, err := Import(t.Context(), store, directory, Location{Bucket: "bucket"}, recordFailures(failures))
 	requireNoError(t, err)
 	checkFailures(t, failures, map[string]string{join("a"): "invalid", join("large"): "too large", join("link"): "not a regular", join("fifo"): "not a regular"})
-	if expected := (Summary{FoundCount: 6, CopiedCount: 2, CopiedBytes: 2, FailureCount: 4}); summary != expected || len(store.tiles) != 2 {
+	if expected := (progress.Summary{FoundCount: 6, CopiedCount: 2, CopiedBytes: 2, FailureCount: 4}); summary != expected || len(store.tiles) != 2 {
 		t.Errorf("summary is %+v with %d tiles stored, expected %+v", summary, len(store.tiles), expected)
 	}
 	store.uploadErrors = []error{client.ErrFull}
@@ -244,7 +246,7 @@ func TestImportReportsFilesAndCopiesTheRest(t *testing.T) {
 func TestReadFileDetectsASizeChange(t *testing.T) {
 	filePath := filepath.Join(createTree(t, map[string]string{"file": "1234"}), "file")
 	for _, size := range []int{0, 3, 4, 5} {
-		if err := readFile(filePath, make([]byte, size, size+1)); (err == nil) != (size == 4) {
+		if err := sourcefile.Read(filePath, make([]byte, size, size+1)); (err == nil) != (size == 4) {
 			t.Errorf("error for size %d is %v", size, err)
 		}
 	}

@@ -1,6 +1,6 @@
-// Package s3source reads a bucket of any S3 store, for an import. It contacts only the given endpoints,
-// and returns content only for the version that a listing has described.
-package s3source
+// Package s3client reads a bucket of any S3 store, for an import, and writes one of Stripeseal, for an upload.
+// It contacts only the given endpoints, and returns content only for the version that a listing has described.
+package s3client
 
 import (
 	"cmp"

@@ -1,4 +1,4 @@
-package main
+package command
 
 import (
 	"fmt"
@@ -7,9 +7,11 @@ import (
 	"stripeseal/internal/base/version"
 )
 
-type versionCommand struct{}
+// Version is the command that prints the version.
+type Version struct{}
 
-func (versionCommand) Run() error {
+// Run prints the version.
+func (Version) Run() error {
 	_, err := fmt.Printf("stripeseal %s %s %s/%s\n", version.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	return err
 }

@@ -1,4 +1,4 @@
-package s3source
+package s3client
 
 import (
 	"archive/tar"
@@ -45,19 +45,9 @@ func (b *Bucket) HasBatchReads() bool { return b.hasBatchReads }
 // sendSigned returns a response with the status 200. path follows the bucket.
 func (b *Bucket) sendSigned(ctx context.Context, method, path, query string, body []byte) (*http.Response, error) {
 	return sendRequest(ctx, b, func(target *endpoint) (*http.Response, error) {
-		request, err := http.NewRequestWithContext(ctx, method, target.url+httpbinding.EscapePath("/"+b.config.Bucket+path, false)+"?"+query, bytes.NewReader(body))
+		response, err := b.sendAttempt(ctx, target, method, path, query, body)
 		if err != nil {
 			return nil, err
-		}
-		payloadHash := fmt.Sprintf("%x", sha256.Sum256(body))
-		request.Header.Set("X-Amz-Content-Sha256", payloadHash)
-		signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
-		if err := signer.SignHTTP(ctx, b.credentials.Value, request, payloadHash, "s3", b.config.Region, time.Now()); err != nil {
-			return nil, err
-		}
-		response, err := b.httpClient.Do(request)
-		if err != nil {
-			return nil, &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: &http.Response{}}, Err: err}
 		}
 		if response.StatusCode != http.StatusOK {
 			_ = response.Body.Close()
@@ -176,4 +166,27 @@ func (b *Bucket) FindAbsent(ctx context.Context, keys []string) []bool {
 		}
 	}
 	return isAbsent
+}
+
+// sendAttempt signs and sends one request, and returns a response with any status.
+func (b *Bucket) sendAttempt(ctx context.Context, target *endpoint, method, path, query string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, target.url+httpbinding.EscapePath("/"+b.config.Bucket+path, false)+"?"+query, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	payloadHash := fmt.Sprintf("%x", sha256.Sum256(body))
+	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
+	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
+	if err := signer.SignHTTP(ctx, b.credentials.Value, request, payloadHash, "s3", b.config.Region, time.Now()); err != nil {
+		return nil, err
+	}
+	response, err := b.httpClient.Do(request)
+	if err != nil {
+		return nil, newResponseError(&http.Response{}, err)
+	}
+	return response, nil
+}
+
+func newResponseError(response *http.Response, err error) error {
+	return &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: response}, Err: err}
 }

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"stripeseal/internal/base/tile"
+)
+
+// FindLostTiles is for the S3 gateway. It returns the keys of infos whose content is lost, which Head does not show.
+func (c *Client) FindLostTiles(ctx context.Context, bucket string, infos []Info) (map[string]bool, error) {
+	isLost, keys := map[string]bool{}, make([]string, len(infos))
+	for index, info := range infos {
+		if keys[index] = info.Key; info.IsLarge() {
+			err := c.checkPieces(ctx, uploadRef{bucket, info.Key, info.manifest.uploadID}, info.manifest)
+			if isLost[info.Key] = errors.Is(err, ErrPartLost); err != nil && !isLost[info.Key] {
+				return nil, err
+			}
+		}
+	}
+	slices.Sort(keys)
+	for previous := ""; len(keys) > 0; {
+		options := ListOptions{Prefix: keys[0], Limit: 1}
+		if locality := tile.GetLocalityPrefix(keys[0]); previous != "" && locality == tile.GetLocalityPrefix(previous) {
+			options = ListOptions{Prefix: locality, StartAfter: previous, Limit: 1000}
+		}
+		items, err := c.listItems(ctx, bucket, options, true)
+		if err != nil {
+			return nil, err
+		}
+		end := keys[0]
+		for index := range items {
+			if end = items[index].Key; items[index].IsLost() {
+				isLost[end] = true
+			}
+		}
+		// After a page that reaches no key, the next request seeks.
+		for previous = ""; len(keys) > 0 && keys[0] <= end; keys = keys[1:] {
+			previous = keys[0]
+		}
+	}
+	return isLost, nil
+}

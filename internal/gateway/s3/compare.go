@@ -1,0 +1,65 @@
+package s3
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/audit"
+)
+
+// compareParameter selects the request by which a writer learns what it need not send. See docs/upload.md.
+const compareParameter = "compare"
+
+// compareETags takes a JSON array in which each key is followed by an ETag.
+func (r *request) compareETags() error {
+	pairs, err := r.readKeyList()
+	if err != nil {
+		return err
+	}
+	if len(pairs)%2 != 0 {
+		return newBadRequest("InvalidArgument", "the array has %d elements; expected an ETag after each key", len(pairs))
+	}
+	var keys []string
+	for pair := range slices.Chunk(pairs, 2) {
+		if err := r.checkScope(clustermap.VerbWrite, r.bucket, pair[0]); err != nil {
+			return describeKeyError(pair[0], err)
+		}
+		keys = append(keys, pair[0])
+	}
+	if err := r.reserveLookupMemory(keys); err != nil {
+		return err
+	}
+	comparisons := make([]tile.Comparison, 0, len(keys))
+	for part := range slices.Chunk(keys, lookupCount) {
+		results := r.server.store.HeadBatch(r.connection.ctx, r.bucket, part)
+		var stored []client.Info
+		for index, result := range results {
+			if result.Err == nil {
+				stored = append(stored, result.Info)
+			} else if !errors.Is(result.Err, client.ErrNotFound) {
+				return describeKeyError(part[index], result.Err)
+			}
+		}
+		isLost, err := r.server.store.FindLostTiles(r.connection.ctx, r.bucket, stored)
+		if err != nil {
+			return err
+		}
+		for index, result := range results {
+			comparison := tile.ComparisonDifferent
+			if digest, partCount, isValid := parseETag(pairs[2*len(comparisons)+1]); result.Err != nil || isLost[part[index]] {
+				comparison = tile.ComparisonAbsent
+			} else if isValid && digest == result.Info.MD5 && partCount == result.Info.GetPartCount() {
+				comparison = tile.ComparisonEqual
+			}
+			comparisons = append(comparisons, comparison)
+		}
+	}
+	r.audit.hasRecordedTiles = true
+	r.recordTiles(audit.ActionList, len(keys), func(index int) (string, error) { return keys[index], nil })
+	r.exchange.SetContentType("application/json")
+	return json.NewEncoder(r.exchange).Encode(comparisons)
+}

@@ -1,0 +1,57 @@
+package command
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/tlsconfig"
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/s3client"
+	"stripeseal/internal/tools/upload"
+)
+
+// Upload is the command of a scanner.
+type Upload struct {
+	Directory   string        `arg:"" help:"The scanner's output directory."`
+	Destination string        `arg:"" name:"bucket[/prefix]" help:"A key is PREFIX/ and the path below the directory."`
+	Endpoints   []string      `name:"endpoint" required:"" placeholder:"URL" help:"S3 gateways or their balancer, separated by commas. The credential is read from STRIPESEAL_ACCESS_KEY and STRIPESEAL_SECRET_KEY."`
+	TLSCA       string        `name:"tls-ca" env:"STRIPESEAL_CA_FILE" placeholder:"FILE" help:"CA certificates for https; the default is the system's."`
+	Timeout     time.Duration `default:"2m" help:"How long a failed request is retried."`
+	Watch       bool          `help:"Keep running, and upload each slide once its marker or its descriptor shows that it is finished."`
+	Marker      string        `default:"_SUCCESS" help:"The file that the scanner writes last into a slide. With a *, it is beside the slide, whose name replaces the *."`
+	Renamed     bool          `help:"With --watch: the scanner moves or renames each slide into place when it is finished."`
+	Sparse      bool          `help:"Accept slides that lack tiles which their descriptor implies. With --watch, it needs --renamed."`
+}
+
+// Run uploads the directory.
+func (c *Upload) Run(ctx context.Context) (err error) {
+	config := s3client.Config{
+		Endpoints: c.Endpoints, Region: "us-east-1", Timeout: c.Timeout,
+		AccessKey: os.Getenv(AccessKeyVariable), SecretKey: os.Getenv(SecretKeyVariable),
+	}
+	job := upload.Config{Directory: c.Directory, Marker: c.Marker, Watches: c.Watch, IsRenamed: c.Renamed, IsSparse: c.Sparse}
+	if config.AccessKey == "" || config.SecretKey == "" {
+		return fmt.Errorf("upload requires the environment variables %s and %s", AccessKeyVariable, SecretKeyVariable)
+	}
+	if strings.Trim(c.Marker, ".*") == "" || strings.ContainsAny(c.Marker, `/\`) {
+		return fmt.Errorf("--marker is %q; expected a file name", c.Marker)
+	}
+	if config.Bucket, job.Prefix, err = tile.ParseLocation(c.Destination); err != nil {
+		return err
+	}
+	if config.TLS, err = tlsconfig.LoadClient(c.TLSCA); err != nil {
+		return err
+	}
+	bucket, err := s3client.NewBucket(config)
+	if err != nil {
+		return err
+	}
+	defer bucket.Close()
+	return progress.RunTransfer(ctx, progress.Words{Verb: "uploaded", Noun: "files"}, func(observer progress.Observer) (progress.Summary, error) {
+		return upload.SendSlides(ctx, bucket, job, observer)
+	})
+}

@@ -1,0 +1,3 @@
+package sourcefile
+
+const openFlags = 0

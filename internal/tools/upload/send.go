@@ -1,0 +1,281 @@
+package upload
+
+import (
+	"archive/tar"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/s3client"
+	"stripeseal/internal/tools/sourcefile"
+)
+
+const (
+	// maxBatchSize and one more member stay within the gateway's 32 MiB for an archive with a digest.
+	maxBatchSize       = 23 << 20
+	requestConcurrency = 4
+	// memberOverhead bounds a member's tar headers and padding, apart from its key.
+	memberOverhead = 2560
+)
+
+var errUnfinished = errors.New("it is truncated or still being written")
+
+func sumMemberSizes(files []*file) (size int64) {
+	for _, member := range files {
+		size += member.size + int64(len(member.key)) + memberOverhead
+	}
+	return size
+}
+
+// selectFiles returns the files of the slides without an error that isSelected accepts.
+func selectFiles(files []*file, isSelected func(*file) bool) []*file {
+	return slices.DeleteFunc(slices.Clone(files), func(member *file) bool { return member.slide.getError() != nil || !isSelected(member) })
+}
+
+func isAbsent(member *file) bool { return member.comparison == tile.ComparisonAbsent }
+
+type batchFunction func(context.Context, []*file) error
+
+// runBatches divides files into batches of about equal size. A large file is a batch of its own.
+func (u *uploader) runBatches(ctx context.Context, files []*file, process batchFunction) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	startBatch := func(batch []*file) {
+		u.requestSlots <- struct{}{}
+		tasks.Go(func() error {
+			defer func() { <-u.requestSlots }()
+			return runBatch(ctx, batch, process)
+		})
+	}
+	small := selectFiles(files, func(member *file) bool { return !member.isLarge() })
+	totalSize := sumMemberSizes(small)
+	targetSize, size, start := totalSize/(totalSize/maxBatchSize+1), int64(0), 0
+	for index := range small {
+		if size += sumMemberSizes(small[index : index+1]); size >= targetSize || index == len(small)-1 {
+			startBatch(small[start : index+1])
+			size, start = 0, index+1
+		}
+	}
+	for batch := range slices.Chunk(selectFiles(files, (*file).isLarge), 1) {
+		startBatch(batch)
+	}
+	return tasks.Wait()
+}
+
+// runBatch attributes a denial to its slide, so that the other slides continue.
+func runBatch(ctx context.Context, batch []*file, process batchFunction) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	err := process(ctx, batch)
+	if !s3client.IsDenied(err) {
+		return err
+	}
+	bySlide := map[*slide][]*file{}
+	for _, member := range batch {
+		bySlide[member.slide] = append(bySlide[member.slide], member)
+	}
+	for owner, members := range bySlide {
+		if len(bySlide) == 1 {
+			owner.setError(err)
+		} else if err := runBatch(ctx, members, process); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// uploadGroup sends nothing of a slide if one of its keys has other content.
+func (u *uploader) uploadGroup(ctx context.Context, slides []*slide) error {
+	var files []*file
+	for _, found := range slides {
+		files = append(files, selectFiles(found.files, func(member *file) bool { return !tile.IsCompletionMarker(member.key) })...)
+	}
+	isAny := func(*file) bool { return true }
+	for _, step := range []struct {
+		isSelected func(*file) bool
+		process    batchFunction
+	}{
+		{isAny, u.compareFiles},
+		{func(member *file) bool { return !isAbsent(member) }, u.checkStoredFiles},
+		{func(member *file) bool { return isAbsent(member) && !tile.IsDescriptor(member.key) }, u.sendFiles},
+		{func(member *file) bool { return isAbsent(member) && tile.IsDescriptor(member.key) }, u.sendFiles},
+		{isAny, u.verifyFiles},
+	} {
+		if err := u.runBatches(ctx, selectFiles(files, step.isSelected), step.process); err != nil {
+			return err
+		}
+	}
+	if err := u.completeSlides(ctx, slides); err != nil {
+		return err
+	}
+	for _, found := range slides {
+		if err := found.getError(); u.Watches && errors.Is(err, errUnfinished) {
+			u.AddNotice("waiting for %q: %v", found.name, err)
+		} else if err != nil {
+			u.AddFailure(found.path, errors.New(err.Error())) // The path of the file remains in the message.
+			u.AddSummary(progress.Summary{FailureCount: int64(max(len(found.files)-1, 0))})
+		}
+	}
+	return nil
+}
+
+func (u *uploader) compareFiles(ctx context.Context, batch []*file) error {
+	pairs := make([]string, 0, 2*len(batch))
+	for _, member := range batch {
+		pairs = append(pairs, member.key, cmp.Or(member.etag, "unknown"))
+	}
+	comparisons, err := u.bucket.CompareETags(ctx, pairs)
+	for index, comparison := range comparisons {
+		batch[index].comparison = comparison
+	}
+	return err
+}
+
+func (u *uploader) verifyFiles(ctx context.Context, batch []*file) error {
+	if err := u.compareFiles(ctx, batch); err != nil {
+		return err
+	}
+	for _, member := range batch {
+		if isAbsent(member) {
+			member.slide.setError(fmt.Errorf("%q was deleted during the upload", member.key))
+		} else if member.comparison != tile.ComparisonEqual {
+			member.slide.setError(fmt.Errorf("%q is stored with another ETag; upload to another prefix, or delete the stored slide first", member.key))
+		}
+	}
+	return nil
+}
+
+func (u *uploader) checkStoredFiles(ctx context.Context, batch []*file) error {
+	sourcefile.RunConcurrently(len(batch), func(index int) {
+		if member := batch[index]; member.isLarge() {
+			member.slide.setError(member.visitParts(ctx, func(context.Context, int, []byte, []byte) error { return nil }))
+		} else {
+			member.readContent()
+		}
+	})
+	err := u.verifyFiles(ctx, batch)
+	equal := selectFiles(batch, func(member *file) bool { return member.comparison == tile.ComparisonEqual })
+	u.AddSummary(progress.Summary{CurrentCount: int64(len(equal))})
+	return err
+}
+
+// readContent sets f.etag, or the error of the slide. A marker that the uploader adds has no path.
+func (f *file) readContent() []byte {
+	content := make([]byte, f.size, f.size+1)
+	if f.path != "" {
+		err := sourcefile.Read(f.path, content)
+		if err == nil && f.slide.isWholeFile != nil && !f.slide.isWholeFile(f.key, content) {
+			err = errUnfinished
+		}
+		f.setError(err)
+	}
+	f.etag = fmt.Sprintf("%x", md5.Sum(content))
+	return content
+}
+
+func (f *file) setError(err error) {
+	if err != nil {
+		f.slide.setError(fmt.Errorf("%q: %w", f.path, progress.RemovePath(err)))
+	}
+}
+
+// sendFiles repeats only the files that a failed attempt has not stored. The verification finds any that differ.
+func (u *uploader) sendFiles(ctx context.Context, batch []*file) (err error) {
+	if batch[0].isLarge() {
+		err = u.sendLargeFile(ctx, batch[0])
+	} else {
+		err = u.bucket.ExtractArchive(ctx, func(isRetry bool) ([]byte, error) {
+			if isRetry {
+				if err := u.compareFiles(ctx, batch); err != nil {
+					return nil, err
+				}
+			}
+			return buildArchive(selectFiles(batch, isAbsent))
+		})
+	}
+	var copied progress.Summary
+	for _, member := range selectFiles(batch, func(*file) bool { return err == nil }) {
+		copied.Add(progress.Summary{CopiedCount: 1, CopiedBytes: member.size})
+	}
+	u.AddSummary(copied)
+	return err
+}
+
+// buildArchive leaves out the slides with an error, and returns nil if no file remains.
+func buildArchive(batch []*file) ([]byte, error) {
+	contents := make([][]byte, len(batch))
+	sourcefile.RunConcurrently(len(batch), func(index int) { contents[index] = batch[index].readContent() })
+	buffer := bytes.NewBuffer(make([]byte, 0, sumMemberSizes(batch)))
+	archive := tar.NewWriter(buffer)
+	for index, member := range batch {
+		if member.slide.getError() != nil {
+			continue
+		}
+		if err := archive.WriteHeader(&tar.Header{Name: member.key, Size: member.size}); err != nil {
+			return nil, err
+		}
+		if _, err := archive.Write(contents[index]); err != nil {
+			return nil, err
+		}
+	}
+	if buffer.Len() == 0 {
+		return nil, nil
+	}
+	err := archive.Close()
+	return buffer.Bytes(), err
+}
+
+// completeSlides puts the markers of the verified slides whose files have not changed, the outermost ones last.
+func (u *uploader) completeSlides(ctx context.Context, slides []*slide) error {
+	var nested, outermost []*file
+	for _, found := range slides {
+		if len(found.files) == 0 || found.getError() != nil {
+			continue
+		}
+		if rescanned := found.scanSlide(); rescanned.getError() != nil || rescanned.computeFingerprint() != found.computeFingerprint() {
+			found.setError(errUnfinished)
+		}
+		if found.layout == layoutFile {
+			continue
+		}
+		files, directories := found.indexFiles(), map[string]bool{}
+		for key := range files {
+			if !tile.IsCompletionMarker(key) {
+				directories[tile.GetLocalityPrefix(key)] = true
+			}
+		}
+		for directory := range directories {
+			key := directory + tile.CompletionMarker
+			switch marker := cmp.Or(files[key], &file{fileVersion: fileVersion{key: key}, slide: found}); {
+			case directory == "" || !strings.HasPrefix(directory, found.name):
+				u.AddNotice("%q cannot be completed: its name is empty or a coordinate, such as 17", found.name)
+			case directory == found.name:
+				outermost = append(outermost, marker)
+			default:
+				nested = append(nested, marker)
+			}
+		}
+	}
+	for _, markers := range [][]*file{nested, outermost} {
+		err := u.runBatches(ctx, markers, func(ctx context.Context, batch []*file) error {
+			return u.bucket.ExtractArchive(ctx, func(bool) ([]byte, error) { return buildArchive(batch) })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, marker := range selectFiles(outermost, func(*file) bool { return true }) {
+		u.AddSummary(progress.Summary{CompletedCount: 1})
+		u.AddNotice("completed %q", marker.slide.name)
+	}
+	return nil
+}

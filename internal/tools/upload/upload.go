@@ -1,0 +1,159 @@
+// Package upload copies a scanner's slides through the S3 port, and completes them. It builds on every platform.
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/s3client"
+)
+
+const (
+	scanInterval = time.Second
+	// After rescanInterval, a watch lists an uploaded pyramid again, and repeats a failed slide.
+	rescanInterval = time.Minute
+)
+
+// Config describes an upload.
+type Config struct {
+	Directory, Prefix string
+	// Marker is the name of the scanner's marker file. With a *, it is beside the slide, whose name replaces the *.
+	Marker  string
+	Watches bool
+	// IsRenamed states that a slide gets its name only once it is finished, and IsSparse that blank tiles are omitted.
+	IsRenamed, IsSparse bool
+}
+
+type uploader struct {
+	Config
+	progress.Tracker
+	bucket *s3client.Bucket
+	// requestSlots bounds the batches and parts in memory.
+	requestSlots chan struct{}
+}
+
+// SendSlides creates the bucket if needed. A nil error does not imply that Summary.FailureCount is zero.
+func SendSlides(ctx context.Context, bucket *s3client.Bucket, config Config, observer progress.Observer) (progress.Summary, error) {
+	path, err := filepath.Abs(config.Directory)
+	if err == nil {
+		_, err = os.ReadDir(path)
+	}
+	if err == nil {
+		err = bucket.EnsureBucket(ctx)
+	}
+	if err != nil {
+		return progress.Summary{}, err
+	}
+	root := source{path: path}
+	if config.Prefix != "" {
+		root.name = strings.TrimSuffix(config.Prefix, "/") + "/"
+	}
+	if isZarrDirectory(path) {
+		root.layout = layoutZarr
+	}
+	u := &uploader{Config: config, Tracker: progress.Tracker{Observer: observer}, bucket: bucket, requestSlots: make(chan struct{}, requestConcurrency)}
+	if config.Watches {
+		u.watchDirectory(ctx, root)
+		return u.Summary, nil
+	}
+	err = u.uploadTree(ctx, root, func(source) bool { return false }, func(found *slide) bool {
+		for _, path := range found.temporaryPaths {
+			u.AddNotice("skipped %q, which has a temporary name", path)
+		}
+		if len(found.files) > 0 {
+			found.setError(u.checkFinished(found))
+		}
+		return true
+	})
+	return u.Summary, err
+}
+
+// uploadTree uploads the slides that isSelected accepts. Small slides share their requests.
+func (u *uploader) uploadTree(parent context.Context, root source, isSkipped func(source) bool, isSelected func(*slide) bool) error {
+	groups, ctx := errgroup.WithContext(parent)
+	groups.SetLimit(requestConcurrency)
+	var pending []*slide
+	var pendingSize int64
+	startGroup := func() {
+		slides := pending
+		pending, pendingSize = nil, 0
+		groups.Go(func() error { return u.uploadGroup(ctx, slides) })
+	}
+	root.visitSlides(isSkipped, func(found *slide) bool {
+		if isSelected(found) {
+			u.AddProgress(len(found.files), 0, 0)
+			pending, pendingSize = append(pending, found), pendingSize+sumMemberSizes(found.files)
+		}
+		if pendingSize >= maxBatchSize/2 {
+			startGroup()
+		}
+		return ctx.Err() == nil
+	})
+	startGroup()
+	if err := groups.Wait(); err != nil {
+		return fmt.Errorf("%w; repeat the command to resume", err)
+	}
+	return parent.Err()
+}
+
+// watchedSlide is what earlier scans have found of one version of a slide.
+type watchedSlide struct {
+	fingerprint uint64
+	scannedAt   time.Time
+	attemptedAt time.Time
+	isUploaded  bool
+	isReported  bool
+}
+
+// watchDirectory uploads each finished slide until ctx ends.
+func (u *uploader) watchDirectory(ctx context.Context, root source) {
+	for previous := map[string]*watchedSlide{}; ; {
+		current, attempts := map[string]*watchedSlide{}, []*slide(nil)
+		err := u.uploadTree(ctx, root, func(pyramid source) bool {
+			known := previous[pyramid.name]
+			current[pyramid.name] = known
+			return known != nil && known.isUploaded && time.Since(known.scannedAt) < rescanInterval
+		}, func(found *slide) bool {
+			known, fingerprint := previous[found.name], found.computeFingerprint()
+			// Besides the evidence, two scans must agree: one alone is no snapshot.
+			if known == nil || known.fingerprint != fingerprint {
+				current[found.name] = &watchedSlide{fingerprint: fingerprint}
+				return false
+			}
+			current[found.name], known.scannedAt = known, time.Now()
+			if known.isUploaded || time.Since(known.attemptedAt) < rescanInterval || len(found.files) == 0 && found.getError() == nil {
+				return false
+			}
+			if err := u.checkFinished(found); err != nil && found.getError() == nil {
+				if !known.isReported {
+					u.AddNotice("waiting for %q: %v", found.name, err)
+				}
+				known.isReported = true
+				return false
+			}
+			known.attemptedAt, attempts = time.Now(), append(attempts, found)
+			return true
+		})
+		for _, found := range attempts {
+			current[found.name].isUploaded = err == nil && found.getError() == nil
+		}
+		if err == nil {
+			previous = current
+		} else if ctx.Err() == nil {
+			u.AddNotice("the upload will be repeated: %v", errors.Unwrap(err))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(scanInterval):
+		}
+	}
+}

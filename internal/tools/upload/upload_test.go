@@ -1,0 +1,167 @@
+package upload
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/s3client"
+)
+
+const wholeJPEG = "\xff\xd8\xff\xda pixels \xff\xd9"
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func writeFiles(t *testing.T, directory string, files map[string]string) {
+	t.Helper()
+	for name, content := range files {
+		path := filepath.Join(directory, name)
+		requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	}
+}
+
+func newDeepZoomFiles() map[string]string {
+	return map[string]string{
+		"S.dzi":              "\uFEFF<Image Format='jpeg' TileSize='1'>\r\n<Size Width='2' Height='1'/></Image>",
+		"S_files/0/0_0.jpeg": wholeJPEG, "S_files/1/0_0.jpeg": wholeJPEG, "S_files/1/1_0.jpeg": wholeJPEG,
+	}
+}
+
+func TestUpload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts a cluster of processes")
+	}
+	cluster := clustertest.Start(t, localcluster.Options{})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	store, err := client.Dial(ctx, cluster.GetClientConfig())
+	requireNoError(t, err)
+	defer store.Close()
+	gateway, err := url.Parse(cluster.Nodes[0].S3Endpoint)
+	requireNoError(t, err)
+	// The proxy truncates the first archive, and drops the response to the second.
+	var archiveCount atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		forward := httputil.NewSingleHostReverseProxy(gateway)
+		if request.URL.Query().Has("extract") {
+			switch archiveCount.Add(1) {
+			case 1:
+				request.Body = io.NopCloser(io.LimitReader(request.Body, 1500))
+			case 2:
+				forward.ServeHTTP(httptest.NewRecorder(), request)
+				panic(http.ErrAbortHandler)
+			}
+		}
+		forward.ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	bucket, err := s3client.NewBucket(s3client.Config{
+		Endpoints: []string{proxy.URL}, Region: "any", Bucket: "slides", AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey, Timeout: time.Minute,
+	})
+	requireNoError(t, err)
+	runUpload := func(ctx context.Context, config Config, onNotice func(string)) progress.Summary {
+		summary, err := SendSlides(ctx, bucket, config, progress.Observer{
+			OnProgress: func(progress.Summary) {}, OnFailure: func(name string, err error) { t.Log(name, err) }, OnNotice: onNotice,
+		})
+		if err != nil {
+			t.Error(err)
+		}
+		return summary
+	}
+	logNotice := func(text string) { t.Log(text) }
+	requireStored := func(prefix string, expected map[string]string) {
+		t.Helper()
+		page, err := store.List(ctx, "slides", client.ListOptions{Prefix: prefix})
+		requireNoError(t, err)
+		stored := map[string]string{}
+		for _, info := range page.Tiles {
+			reader := store.OpenRange(ctx, "slides", info, 0, info.Size)
+			content, err := io.ReadAll(reader)
+			reader.Close()
+			requireNoError(t, err)
+			stored[strings.TrimPrefix(info.Key, prefix)] = string(content)
+		}
+		if !maps.Equal(stored, expected) {
+			t.Fatalf("%s has %.30q, expected %.30q", prefix, stored, expected)
+		}
+	}
+
+	config, files := Config{Directory: t.TempDir(), Prefix: "site", Marker: "_SUCCESS"}, newDeepZoomFiles()
+	maps.Copy(files, map[string]string{
+		"S.svs": strings.Repeat("0123456789", 900_000), "série/1.dcm": "DICM",
+		"Z.zarr/.zattrs":   `{"multiscales": [{"datasets": [{"path": "0"}]}]}`,
+		"Z.zarr/0/.zarray": `{"shape": [3], "chunks": [2], "dtype": "|u1", "compressor": null}`, "Z.zarr/0/0": "ab", "Z.zarr/0/1": "cd",
+	})
+	writeFiles(t, config.Directory, files)
+	writeFiles(t, config.Directory, map[string]string{"S_files/1/Thumbs.db": "cache"})
+	runUpload(ctx, config, logNotice)
+	maps.Copy(files, map[string]string{"S_files/_SUCCESS": "", "Z.zarr/_SUCCESS": "", "série/_SUCCESS": ""})
+	requireStored("site/", files)
+
+	requireNoError(t, store.Delete(ctx, "slides", "site/S_files/1/0_0.jpeg"))
+	if summary := runUpload(ctx, config, logNotice); summary.CopiedCount != 1 || summary.FailureCount != 0 {
+		t.Errorf("the resumed upload has %+v, expected one copied file", summary)
+	}
+	writeFiles(t, config.Directory, map[string]string{"série/1.dcm": "MCID", "série/2.dcm": "DICM"})
+	if summary := runUpload(ctx, config, logNotice); summary.FailureCount != 2 {
+		t.Errorf("the upload of other content has %+v, expected two failures", summary)
+	}
+	requireStored("site/", files)
+
+	for index, lastTile := range []string{"", wholeJPEG[:8], wholeJPEG} {
+		config, files := Config{Directory: t.TempDir(), Prefix: fmt.Sprintf("watch-%d/", index), Marker: "_SUCCESS", Watches: true}, newDeepZoomFiles()
+		files["S_files/1/1_0.jpeg"] = lastTile
+		writeFiles(t, config.Directory, files)
+		watchContext, stopWatch := context.WithCancel(ctx)
+		runUpload(watchContext, config, func(string) { stopWatch() })
+		if files["S_files/_SUCCESS"] = ""; lastTile != wholeJPEG {
+			files = nil
+		}
+		requireStored(config.Prefix, files)
+	}
+}
+
+func TestWatchEvidence(t *testing.T) {
+	const array = `{"shape": [2, 1], "data_type": "uint8", "chunk_grid": {"configuration": {"chunk_shape": [1, 1]}},
+		"chunk_key_encoding": {"name": "default"}, "codecs": [{"name": "bytes"}]}`
+	const group = `{"attributes": {"ome": {"multiscales": [{"datasets": [{"path": "0"}]}]}}}`
+	for name, test := range map[string]struct {
+		files      map[string]string
+		isFinished bool
+	}{
+		"all chunks":       {map[string]string{"zarr.json": group, "0/zarr.json": array, "0/c/0/0": "a", "0/c/1/0": "b"}, true},
+		"missing chunk":    {map[string]string{"zarr.json": group, "0/zarr.json": array, "0/c/0/0": "a"}, false},
+		"missing array":    {map[string]string{"zarr.json": group}, false},
+		"undescribed root": {map[string]string{"zarr.json": "{}", "0/zarr.json": array, "0/c/0/0": "a", "0/c/1/0": "b"}, false},
+	} {
+		location, config := source{layout: layoutZarr, path: t.TempDir(), name: "S.zarr/"}, Config{Marker: "done", Watches: true}
+		writeFiles(t, location.path, test.files)
+		writeFiles(t, location.path, map[string]string{"done": ""})
+		requireNoError(t, config.checkFinished(location.scanSlide()))
+		requireNoError(t, os.Chtimes(filepath.Join(location.path, "done"), time.Unix(1, 0), time.Unix(1, 0)))
+		if err := config.checkFinished(location.scanSlide()); (err == nil) != test.isFinished {
+			t.Errorf("%s, with an old marker: error = %v, expected finished = %v", name, err, test.isFinished)
+		}
+	}
+}
