@@ -26,6 +26,7 @@ type importCommand struct {
 	connectionFlags
 	Source      string            `arg:"" name:"source" help:"A directory, or s3://BUCKET[/PREFIX] of another store. A key is the destination's PREFIX/ and the path below the source. From s3://BUCKET/NAME to BUCKET/NAME, the key NAME, NAME.dzi and NAME_files/ are copied too."`
 	Destination transfer.Location `arg:"" name:"bucket[/prefix]" help:"Destination. The bucket is created if needed."`
+	Complete    bool              `help:"After a directory is copied without a failure, complete its slides by putting SLIDE/_SUCCESS."`
 	sourceFlags `group:"For an s3:// source:"`
 }
 
@@ -45,12 +46,18 @@ type sourceFlags struct {
 
 func (c *importCommand) Run(ctx context.Context) error {
 	if location, isBucket := strings.CutPrefix(c.Source, "s3://"); isBucket {
+		if c.Complete {
+			return errors.New("--complete needs a directory as the source")
+		}
 		return c.importBucket(ctx, location)
 	}
 	if len(c.SourceEndpoints) > 0 || c.Partition.Count > 0 || c.PartitionDepth != 0 || c.OverwriteNewer || c.Delete || c.OpaqueETags || c.DryRun {
 		return fmt.Errorf("the source %q is a directory, but a flag is for a source of the form s3://BUCKET[/PREFIX]", c.Source)
 	}
 	return c.runTransfer(ctx, progress.Words{Verb: "imported", Noun: "files"}, func(connection *client.Client, observer progress.Observer) (progress.Summary, error) {
+		if c.Complete {
+			return transfer.ImportSlides(ctx, connection, c.Source, c.Destination, observer)
+		}
 		return transfer.Import(ctx, connection, c.Source, c.Destination, observer)
 	})
 }

@@ -1,6 +1,7 @@
 package tile
 
 import (
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -37,3 +38,27 @@ const (
 	ComparisonEqual     Comparison = "equal"
 	ComparisonDifferent Comparison = "different"
 )
+
+// SlideSet has the directories of the slides that an upload completes.
+type SlideSet map[string]bool
+
+// AddKey adds the slide of key. The root of a bucket is no slide, and S.dzi does not make its directory one.
+func (s SlideSet) AddKey(key string) {
+	if directory := GetLocalityPrefix(key); directory != "" && !strings.HasSuffix(key, DeepZoomExtension) {
+		s[directory] = true
+	}
+}
+
+// ListMarkers returns the keys of the markers in groups by depth. Each group must be stored before the next, so that
+// S.zarr/ is completed after S.zarr/labels/.
+func (s SlideSet) ListMarkers() (groups [][]string) {
+	byDepth := map[int][]string{}
+	for _, directory := range slices.Sorted(maps.Keys(s)) {
+		depth := strings.Count(directory, "/")
+		byDepth[depth] = append(byDepth[depth], directory+CompletionMarker)
+	}
+	for _, depth := range slices.Backward(slices.Sorted(maps.Keys(byDepth))) {
+		groups = append(groups, byDepth[depth])
+	}
+	return groups
+}

@@ -44,6 +44,8 @@ func (r *request) getArchiveLimit() int64 {
 type extraction struct {
 	request    *request
 	attributes client.Attributes
+	// slides is nil unless the request completes them.
+	slides tile.SlideSet
 
 	fileCount int
 	batch     []client.Tile
@@ -79,8 +81,14 @@ func (r *request) extractArchive() error {
 	}
 	r.audit.hasRecordedTiles = true
 	state := &extraction{request: r, attributes: attributes}
+	if err := state.parseCompletion(); err != nil {
+		return err
+	}
 	err = state.storeEntries(stream)
-	if err = cmp.Or(state.upload.Wait(), err); err != nil {
+	if err = cmp.Or(state.upload.Wait(), err); err == nil {
+		err = state.completeSlides()
+	}
+	if err != nil {
 		// The rest of the body may take long to arrive, and needs no batch.
 		state.batch = nil
 		r.connection.releaseMemory()
@@ -194,6 +202,9 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	}
 	target.Attributes.ContentType = tile.GetContentType(name)
 	e.fileCount++
+	if isMarker, err := e.addSlide(target.Key, header.Size); isMarker || err != nil {
+		return err
+	}
 	if header.Size > e.request.getTileLimit() {
 		return e.storeLargeEntry(target, int(header.Size), content)
 	}

@@ -58,7 +58,7 @@ var operations = []operation{
 
 	{tileResource, http.MethodGet, "tagging", nil, clustermap.VerbRead, nil, (*request).getTagging},
 	{tileResource, http.MethodGet, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil},
-	{tileResource, http.MethodPut, extractParameter, nil, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
+	{tileResource, http.MethodPut, extractParameter, []string{completeParameter}, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
 	{tileResource, http.MethodPut, "", ticketParameters, clustermap.VerbWrite, (*request).getPutLimit, (*request).putTile},
 	{tileResource, http.MethodHead, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil},
 	{tileResource, http.MethodDelete, "", ticketParameters, clustermap.VerbDelete, nil, (*request).deleteTile},
@@ -73,7 +73,7 @@ var operations = []operation{
 	{bucketResource, http.MethodPost, compareParameter, nil, "", limitTo(maxKeyListSize), (*request).compareETags},
 	{bucketResource, http.MethodPost, fencePrefixParameter, nil, "", nil, (*request).fencePrefix},
 	{bucketResource, http.MethodPost, "delete", ticketParameters, "", limitTo(maxDeleteDocumentSize), (*request).deleteTiles},
-	{bucketResource, http.MethodPut, extractParameter, ticketParameters, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
+	{bucketResource, http.MethodPut, extractParameter, append([]string{completeParameter}, ticketParameters...), clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
 	{bucketResource, http.MethodPut, "lifecycle", nil, clustermap.VerbAdmin, limitTo(maxLifecycleDocumentSize), (*request).putLifecycle},
 	{bucketResource, http.MethodPut, "cors", nil, clustermap.VerbAdmin, limitTo(maxDocumentSize), (*request).putCORS},
 	{bucketResource, http.MethodPut, "", []string{strictTicketParameter}, "", limitTo(maxDocumentSize), (*request).createBucket},

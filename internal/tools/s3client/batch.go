@@ -1,24 +1,19 @@
+//go:build unix
+
 package s3client
 
 import (
 	"archive/tar"
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
-	"time"
 	"unicode/utf8"
-
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	"github.com/aws/smithy-go/encoding/httpbinding"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // This file has the batch reads of a Stripeseal source. See docs/s3.md.
@@ -166,27 +161,4 @@ func (b *Bucket) FindAbsent(ctx context.Context, keys []string) []bool {
 		}
 	}
 	return isAbsent
-}
-
-// sendAttempt signs and sends one request, and returns a response with any status.
-func (b *Bucket) sendAttempt(ctx context.Context, target *endpoint, method, path, query string, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, target.url+httpbinding.EscapePath("/"+b.config.Bucket+path, false)+"?"+query, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	payloadHash := fmt.Sprintf("%x", sha256.Sum256(body))
-	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
-	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
-	if err := signer.SignHTTP(ctx, b.credentials.Value, request, payloadHash, "s3", b.config.Region, time.Now()); err != nil {
-		return nil, err
-	}
-	response, err := b.httpClient.Do(request)
-	if err != nil {
-		return nil, newResponseError(&http.Response{}, err)
-	}
-	return response, nil
-}
-
-func newResponseError(response *http.Response, err error) error {
-	return &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: response}, Err: err}
 }

@@ -1,10 +1,13 @@
 // Package s3client reads a bucket of any S3 store, for an import, and writes one of Stripeseal, for an upload.
 // It contacts only the given endpoints, and returns content only for the version that a listing has described.
+// Only the writes build for Windows, because the reads depend on package client.
 package s3client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -17,8 +20,10 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/encoding/httpbinding"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
@@ -197,4 +202,27 @@ func sendRequest[Output any](ctx context.Context, b *Bucket, send func(*endpoint
 			return output, err
 		}
 	}
+}
+
+// sendAttempt signs and sends one request, and returns a response with any status.
+func (b *Bucket) sendAttempt(ctx context.Context, target *endpoint, method, path, query string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, target.url+httpbinding.EscapePath("/"+b.config.Bucket+path, false)+"?"+query, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	payloadHash := fmt.Sprintf("%x", sha256.Sum256(body))
+	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
+	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
+	if err := signer.SignHTTP(ctx, b.credentials.Value, request, payloadHash, "s3", b.config.Region, time.Now()); err != nil {
+		return nil, err
+	}
+	response, err := b.httpClient.Do(request)
+	if err != nil {
+		return nil, newResponseError(&http.Response{}, err)
+	}
+	return response, nil
+}
+
+func newResponseError(response *http.Response, err error) error {
+	return &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: response}, Err: err}
 }

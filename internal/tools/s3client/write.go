@@ -21,7 +21,10 @@ import (
 
 // This file has the requests of an upload to Stripeseal.
 
-const abortTimeout = 5 * time.Second
+const (
+	abortTimeout    = 5 * time.Second
+	maxResponseSize = 1 << 20
+)
 
 // EnsureBucket creates the bucket if it does not exist.
 func (b *Bucket) EnsureBucket(ctx context.Context) error {
@@ -45,7 +48,7 @@ func (b *Bucket) exchangeBodies(ctx context.Context, target *endpoint, method, q
 		return nil, err
 	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(io.LimitReader(response.Body, maxPageSize))
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
 	if response.StatusCode != http.StatusOK {
 		failure := struct{ Code, Message string }{Code: response.Status}
 		_ = xml.Unmarshal(content, &failure) // A proxy's error has only a status.

@@ -47,12 +47,18 @@ type importer struct {
 	buffers sync.Pool
 	// duplicates has, for the path of each file whose key has several, the path of another one.
 	duplicates map[string]string
+	// slides, unless nil, collects the slides to complete, whose markers are then not copied.
+	slides tile.SlideSet
 }
 
 // Import copies the regular files below inputDirectory to the directory of destination, whose bucket it creates if
 // needed. It does not follow symbolic links below inputDirectory. A nil error does not imply that
 // progress.Summary.FailureCount is zero.
 func Import(ctx context.Context, store Store, inputDirectory string, destination Location, observer progress.Observer) (progress.Summary, error) {
+	return importDirectory(ctx, store, inputDirectory, destination, observer, nil)
+}
+
+func importDirectory(ctx context.Context, store Store, inputDirectory string, destination Location, observer progress.Observer, slides tile.SlideSet) (progress.Summary, error) {
 	entries, err := os.ReadDir(inputDirectory)
 	if err != nil {
 		return progress.Summary{}, fmt.Errorf("read the directory %q: %w", inputDirectory, errors.Unwrap(err))
@@ -62,7 +68,7 @@ func Import(ctx context.Context, store Store, inputDirectory string, destination
 	}
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.SetLimit(batchConcurrency)
-	i := &importer{Tracker: progress.Tracker{Observer: observer}, store: store, destination: destination, uploads: uploads, duplicates: map[string]string{}}
+	i := &importer{Tracker: progress.Tracker{Observer: observer}, store: store, destination: destination, uploads: uploads, duplicates: map[string]string{}, slides: slides}
 	i.batches.startBatch = func(batch []sourceFile, byteCount int) { i.startUpload(uploadContext, batch, byteCount) }
 	i.addEntries(uploadContext, inputDirectory, destination.getDirectory().Prefix, entries)
 	i.batches.flush()
@@ -136,6 +142,14 @@ func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info 
 	}
 	if key == "" && info.Size() == 0 {
 		return nil // The root of a bucket has no directory marker.
+	}
+	if i.slides != nil {
+		if i.slides.AddKey(key); tile.IsCompletionMarker(key) {
+			if info.Size() > 0 {
+				return fmt.Errorf("the marker has %d bytes; with --complete it must be empty", info.Size())
+			}
+			return nil
+		}
 	}
 	file := sourceFile{path: entryPath, key: key, size: int(info.Size()), record: record}
 	if file.size > i.store.GetMaxTileSize() {

@@ -247,17 +247,15 @@ func (u *uploader) completeSlides(ctx context.Context, slides []*slide) error {
 		if found.layout == layoutFile {
 			continue
 		}
-		files, directories := found.indexFiles(), map[string]bool{}
+		files, directories := found.indexFiles(), tile.SlideSet{}
 		for key := range files {
-			if !tile.IsCompletionMarker(key) {
-				directories[tile.GetLocalityPrefix(key)] = true
-			}
+			directories.AddKey(key)
 		}
 		for directory := range directories {
 			key := directory + tile.CompletionMarker
 			switch marker := cmp.Or(files[key], &file{fileVersion: fileVersion{key: key}, slide: found}); {
-			case directory == "" || !strings.HasPrefix(directory, found.name):
-				u.AddNotice("%q cannot be completed: its name is empty or a coordinate, such as 17", found.name)
+			case !strings.HasPrefix(directory, found.name):
+				u.AddNotice("%q cannot be completed: its name is a coordinate, such as 17", found.name)
 			case directory == found.name:
 				outermost = append(outermost, marker)
 			default:

@@ -4,6 +4,7 @@ from stripeseal._archive import Tile
 from stripeseal._client import Client
 from stripeseal._errors import NotFoundError, RequestError, StripesealError, UnavailableError, UnknownOutcomeError
 from stripeseal._index import StorageIndex
+from stripeseal._token import sign_token
 
 __all__ = [
     "Client",
@@ -14,4 +15,5 @@ __all__ = [
     "Tile",
     "UnavailableError",
     "UnknownOutcomeError",
+    "sign_token",
 ]
