@@ -34,6 +34,10 @@ func (emptyUploadStore) ListUploads(context.Context, string, client.ListUploadsO
 	return client.UploadPage{}, nil
 }
 
+func (emptyUploadStore) FindLostTiles(context.Context, string, []client.Info) (map[string]bool, error) {
+	return nil, nil
+}
+
 // accessRule is a request, and the credentials that may send it.
 type accessRule struct {
 	// line is the method and the target, with the parameters that Version 2 signs in order. unsigned is the others.
@@ -77,6 +81,7 @@ func listAccessRules(t *testing.T) []accessRule {
 		{"PUT /tiles?extract=tar", "", buildArchive(t, tar.Header{Name: "study-10/k"}), writers, nameScope, false},
 		{"POST /tiles?delete", "", "<Delete><Object><Key>study-10/k</Key></Object></Delete>", "delete", nameScope, false},
 		{"POST /tiles?issue-ticket=" + strings.Repeat("0", callIDLength), "", `["study-10/k"]`, writers + " delete", nameScope, false},
+		{"POST /tiles?compare", "", `["study-10/k", "0"]`, writers, nameScope, false},
 		{"POST /tiles?fence-prefix=study-10/", "", "", writers + " delete", nameScope, false},
 		{"GET /tiles?location", "", "", anyVerb, otherNameScope, false},
 		{"GET /tiles?versioning", "", "", anyVerb, otherNameScope, false},

@@ -29,6 +29,9 @@ import (
 )
 
 const (
+	// exactAttributesHeader asks a Stripeseal source for the attributes that other headers cannot hold. See docs/s3.md.
+	exactAttributesHeader = "x-stripeseal-attributes"
+
 	minBackoff = 50 * time.Millisecond
 	maxBackoff = 5 * time.Second
 	// avoidanceTime is how long an endpoint that did not answer is skipped, unless all are. Trying a hung one

@@ -69,9 +69,6 @@ func (h *Headers) setHeader(name, value string) {
 	}
 }
 
-// exactAttributesHeader asks a Stripeseal source for the attributes that other headers cannot hold. See docs/s3.md.
-const exactAttributesHeader = "x-stripeseal-attributes"
-
 func (h *Headers) setExactAttributes(value string) {
 	encoded, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(value, "1:"))
 	h.isExact, h.attributesError = true, err
