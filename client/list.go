@@ -34,8 +34,13 @@ func (c *Client) List(ctx context.Context, bucket string, options ListOptions) (
 }
 
 // listItems returns the first options.Limit+1 items.
-func (c *Client) listItems(ctx context.Context, bucket string, options ListOptions, hasLocations bool) (items []protocol.Item, err error) {
-	template := protocol.ScanRequest{Bucket: bucket, Delimiter: options.Delimiter, HasLocations: hasLocations}
+func (c *Client) listItems(ctx context.Context, bucket string, options ListOptions, hasLocations bool) ([]protocol.Item, error) {
+	return c.scanItems(ctx, protocol.ScanRequest{Bucket: bucket, Delimiter: options.Delimiter, HasLocations: hasLocations}, options)
+}
+
+// scanItems is listItems with the template of its requests.
+func (c *Client) scanItems(ctx context.Context, template protocol.ScanRequest, options ListOptions) (items []protocol.Item, err error) {
+	bucket := template.Bucket
 	listingHash := hashListing(bucket, &options)
 	err = c.runWithMap(ctx, bucket, func(clusterMap *clustermap.Map) error {
 		merge := newListMerge(options, c.listHints.find(listingHash))

@@ -84,7 +84,7 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 	if err == nil {
 		r.cleanEmptyLocalities(request, response)
 	}
-	if request.HasLocations && (tile.IsInternalBucket(request.Bucket) || request.Bucket == tile.AuditBucket) {
+	if request.ChecksStripes || request.HasLocations && (tile.IsInternalBucket(request.Bucket) || request.Bucket == tile.AuditBucket) {
 		for _, page := range response.Pages {
 			err = cmp.Or(err, r.jobs.MarkLostItems(page.Items))
 		}

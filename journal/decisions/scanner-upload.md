@@ -13,13 +13,14 @@ Only the chosen options were built, so the others have no numbers.
 | Windows | Porting `client` needs `rpc`, `rawsocket` and `device`. | `cmd/stripeseal-scanner` |
 
 A wrong guess: that a head shows lost content. It does not, so `compare` also scans with locations (`FindLostTiles`).
+A second one: that such a scan shows every loss. A simulation with three wiped machines showed that it missed broken stripes, so a repeated upload completed an unreadable slide. `ScanRequest.ChecksStripes` fixes that.
 
 **Result** (`test/measure/upload.sh`, throttled, RAM-backed): 25,107, 26,255 and 26,747 tiles a second, and 1.258x on all devices. With a killed gateway, 21,721.
 A stored slide of 50,000 tiles is verified in 1.3 s. Nothing was tuned.
 
 ## Open
 
-- Untested: `FindLostTiles` with lost tiles, `--renamed`, `--marker` with `*`, compressed and sharded Zarr chunks, a real Windows or macOS. The simulation has no HTTP, so it does not run any of this.
+- Untested: `--renamed`, `--marker` with `*`, compressed and sharded Zarr chunks, a real Windows or macOS. The simulation has no HTTP, so it runs only `FindLostTiles`.
 - `--replace`, which must delete the old slide's other keys. Resuming a large file's parts in a new process. Smaller batches on a link that breaks often.
 - A repeated run, or a restarted watch, puts each marker again, because `compare` does not say whether a slide is complete.
 - `import --complete` and tar uploads also complete a directory that has a file beside a pyramid. `upload` does not.

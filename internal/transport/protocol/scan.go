@@ -42,9 +42,18 @@ type ScanRequest struct {
 	Selections []Selection
 	// HasLocations requests the Segment and Offset of each item. It is a trailing byte.
 	HasLocations bool
+	// ChecksStripes needs HasLocations, and feature level 3. It makes Item.IsLost and Item.IsUnavailable cover the
+	// stripes that lack chunks, as they always do in an internal bucket. The trailing byte is then 2.
+	ChecksStripes bool
 	// Upload needs HasLocations.
 	Upload UploadQuery
 }
+
+// The values of a ScanRequest's trailing byte.
+const (
+	scanHasLocations = 1 + iota
+	scanChecksStripes
+)
 
 // Encode returns the request's slices.
 func (r *ScanRequest) Encode() [][]byte {
@@ -57,8 +66,10 @@ func (r *ScanRequest) Encode() [][]byte {
 	for index := range r.Selections {
 		buffer = r.Selections[index].append(buffer)
 	}
-	if r.HasLocations {
-		buffer = r.Upload.append(wire.AppendBool(buffer, true))
+	if r.ChecksStripes {
+		buffer = r.Upload.append(append(buffer, scanChecksStripes))
+	} else if r.HasLocations {
+		buffer = r.Upload.append(append(buffer, scanHasLocations))
 	}
 	return [][]byte{buffer}
 }
@@ -70,7 +81,11 @@ func (r *ScanRequest) Decode(reader *wire.Reader) {
 	for index := range r.Selections {
 		r.Selections[index] = readSelection(reader)
 	}
-	r.HasLocations = reader.Len() > 0 && reader.Bool()
+	detail := 0
+	if reader.Len() > 0 {
+		detail = reader.Int(scanChecksStripes)
+	}
+	r.HasLocations, r.ChecksStripes = detail >= scanHasLocations, detail == scanChecksStripes
 	if r.HasLocations {
 		r.Upload = readUploadQuery(reader)
 	}
