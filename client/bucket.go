@@ -30,13 +30,14 @@ type Bucket struct {
 	Quota Quota
 	// IsQuotaReached means that puts get ErrQuotaExceeded.
 	IsQuotaReached bool
+	Policy         DeletionPolicy
 }
 
 func newBucket(clusterMap *clustermap.Map, name string) Bucket {
 	bucket := clusterMap.Buckets[name]
 	return Bucket{
 		Name: name, CreatedAt: bucket.CreatedAt, Lifecycle: slices.Clone(bucket.Lifecycle), CORS: bucket.CORS,
-		Quota: bucket.Quota, IsQuotaReached: bucket.IsQuotaReached,
+		Quota: bucket.Quota, IsQuotaReached: bucket.IsQuotaReached, Policy: bucket.Policy,
 	}
 }
 

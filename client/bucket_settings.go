@@ -17,7 +17,19 @@ type Quota = clustermap.Quota
 // BucketSettings is a change of a bucket's settings. A nil field keeps its setting.
 type BucketSettings = protocol.BucketSettings
 
-// SetBucketSettings changes the settings of a bucket.
+// DeletionPolicy protects the tiles of a bucket from deletes and overwrites.
+type DeletionPolicy = clustermap.DeletionPolicy
+
+// SetBucketSettings changes the settings of a bucket. Once it returns nil, every shard enforces the deletion policy.
+// A change of that policy needs a leader in every shard; after ErrUnknownOutcome, call it again.
 func (c *Client) SetBucketSettings(ctx context.Context, name string, settings BucketSettings) error {
-	return c.changeBucket(ctx, protocol.BucketRequest{Action: protocol.BucketSetSettings, Name: name, Settings: settings})
+	request := protocol.BucketRequest{Action: protocol.BucketSetSettings, Name: name, Settings: settings}
+	if !settings.HasPolicy() {
+		return c.changeBucket(ctx, request)
+	}
+	changed, err := c.commitBucketChange(ctx, request)
+	if err != nil {
+		return err
+	}
+	return c.enforceChange(ctx, name, changed)
 }

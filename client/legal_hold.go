@@ -64,8 +64,13 @@ func (c *Client) changeLegalHolds(ctx context.Context, action protocol.BucketAct
 		}
 		changed = next
 	}
+	return c.enforceChange(ctx, bucket, changed)
+}
+
+// enforceChange returns nil once every shard enforces the legal holds and the deletion policies of changed.
+func (c *Client) enforceChange(ctx context.Context, bucket string, changed *clustermap.Map) error {
 	// The router must know the shards that are fenced.
-	_, err = c.refreshMap(ctx)
+	_, err := c.refreshMap(ctx)
 	if err == nil {
 		err = c.fenceShards(ctx, changed, rpc.MethodFenceLegalHolds, protocol.FenceBucketRequest{Bucket: bucket, MapVersion: changed.Version})
 	}

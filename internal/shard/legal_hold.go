@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -14,7 +13,7 @@ import (
 	"stripeseal/internal/transport/protocol"
 )
 
-// Legal holds are in the cluster map, and take effect in a shard at one position of its log:
+// Legal holds and deletion policies are in the cluster map, and take effect in a shard at one position of its log:
 //
 //  1. A leader that sees other holds tells its sequencer, which from then on rejects the writes that were
 //     checked against the former ones, if that makes a difference. It then commits their map version.
@@ -100,14 +99,14 @@ func (w *tileWriter) fenceLegalHolds(sender caller, request *protocol.FenceBucke
 	return nil, w.waitForCheckpointedHolds(holds)
 }
 
-// waitForCheckpointedHolds keeps a forced recovery from losing a hold that is acknowledged. No release is waited for.
+// waitForCheckpointedHolds keeps a forced recovery from losing a hold or a policy that is acknowledged. No release is waited for.
 func (w *tileWriter) waitForCheckpointedHolds(holds *clustermap.LegalHolds) error {
-	if len(holds.List()) == 0 {
+	version := holds.GetNewestVersion()
+	if version == 0 {
 		return nil
 	}
-	newest := slices.MaxFunc(holds.List(), func(a, b clustermap.LegalHold) int { return cmp.Compare(a.Version, b.Version) })
-	if err := w.jobs.Checkpointer.WaitForMap(newest.Version); err != nil {
-		return protocol.NewError(protocol.StatusUnavailable, "the legal holds are not in a checkpoint yet: %v", err)
+	if err := w.jobs.Checkpointer.WaitForMap(version); err != nil {
+		return protocol.NewError(protocol.StatusUnavailable, "the legal holds and deletion policies are not in a checkpoint yet: %v", err)
 	}
 	return nil
 }

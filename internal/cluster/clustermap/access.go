@@ -19,6 +19,8 @@ type Bucket struct {
 	Quota         Quota  `json:"quota,omitzero"`
 	// IsQuotaReached makes leaders refuse puts. The control leader sets it from the measured usage.
 	IsQuotaReached bool `json:"is_quota_reached,omitempty"`
+	// Policy is the committed one. A leader enforces that of LegalHolds.GetPolicy, which is ordered with its writes.
+	Policy DeletionPolicy `json:"policy,omitzero"`
 }
 
 // LifecycleRule expires the tiles under Prefix that are older than Age, or all of them from Date.

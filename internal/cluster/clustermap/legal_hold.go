@@ -83,6 +83,8 @@ type LegalHolds struct {
 	all     []LegalHold
 	// spans has sorted, disjoint spans for each bucket with a hold.
 	spans map[string][]heldSpan
+	// policies has the buckets with a DeletionPolicy. A change of one raises version too.
+	policies map[string]DeletionPolicy
 }
 
 // NewLegalHolds takes ownership of holds. version is that of the map in which they last changed.

@@ -14,5 +14,18 @@ func planBucketSettings(current *state, name string, settings protocol.BucketSet
 	if err := changeQuota(&bucket, settings); err != nil {
 		return nil, err
 	}
-	return planBucketRecords(current, map[string]*clustermap.Bucket{name: &bucket})
+	if !settings.HasPolicy() {
+		return planBucketRecords(current, map[string]*clustermap.Bucket{name: &bucket})
+	}
+	var err error
+	if bucket.Policy, err = changePolicy(bucket.Policy, settings); err != nil {
+		return nil, err
+	}
+	// A deletion that has closed the bucket has checked the former policy.
+	bucket.Policy.Version, bucket.ClosedVersion = current.newDelta().Version, 0
+	changes, err := planBucketRecords(current, map[string]*clustermap.Bucket{name: &bucket})
+	if err == nil {
+		changes.publishPolicy(name)
+	}
+	return changes, err
 }

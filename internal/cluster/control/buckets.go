@@ -46,8 +46,10 @@ func planBucketChange(current *state, request *protocol.BucketRequest, now time.
 	case !bucketNamePattern.MatchString(request.Name):
 		return nil, newInvalidError("bucket name %q does not match %v", request.Name, bucketNamePattern)
 	}
-	if hold := current.LegalHolds.FindOverlap(request.Name, ""); hold != nil && (request.Action == protocol.BucketClose || request.Action == protocol.BucketDelete) {
-		return nil, protocol.NewLegalHoldError(hold)
+	if request.Action == protocol.BucketClose || request.Action == protocol.BucketDelete {
+		if err := checkBucketDeletable(current, request.Name); err != nil {
+			return nil, err
+		}
 	}
 	switch request.Action {
 	case protocol.BucketSetLegalHolds, protocol.BucketReleaseLegalHolds:
@@ -71,7 +73,23 @@ func planBucketChange(current *state, request *protocol.BucketRequest, now time.
 	if request.Action == protocol.BucketDelete {
 		changed[request.Name] = nil
 	}
-	return planBucketRecords(current, changed)
+	changes, err := planBucketRecords(current, changed)
+	if err == nil && request.Action == protocol.BucketDelete && bucket.Policy != (clustermap.DeletionPolicy{}) {
+		changes.publishPolicy(request.Name)
+	}
+	return changes, err
+}
+
+// checkBucketDeletable returns an error if a legal hold or a lock keeps the bucket name, even while it is empty.
+func checkBucketDeletable(current *state, name string) error {
+	if hold := current.LegalHolds.FindOverlap(name, ""); hold != nil {
+		return protocol.NewLegalHoldError(hold)
+	}
+	// A new bucket of that name would have no policy.
+	if current.Buckets[name].Policy.IsLocked {
+		return protocol.NewLockError("the bucket %q cannot be deleted", name)
+	}
+	return nil
 }
 
 // closedBuckets is what one leader knows about the running deletions, by clustermap.Bucket.ClosedVersion.

@@ -133,7 +133,7 @@ func (s *state) indexLegalHolds() {
 	for index := range s.bucketPages {
 		holds = append(holds, s.bucketPages[index].LegalHolds.Holds...)
 	}
-	s.LegalHolds, s.LegalHoldCount = clustermap.NewLegalHolds(version, holds), len(holds)
+	s.LegalHolds, s.LegalHoldCount = clustermap.NewLegalHolds(version, holds).WithPolicies(s.Buckets), len(holds)
 }
 
 func (a *Agent) handleLegalHoldListing(accessKey string, request protocol.ListLegalHoldsRequest) (response protocol.MapResponse) {

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"stripeseal/internal/cluster/clustermap"
 )
 
@@ -42,6 +44,17 @@ type BucketSettings struct {
 	// QuotaBytes and QuotaTileCount are the fields of clustermap.Quota.
 	QuotaBytes     *int64 `json:"quota_bytes,omitempty"`
 	QuotaTileCount *int64 `json:"quota_tile_count,omitempty"`
+	// The other fields are those of clustermap.DeletionPolicy. A duration of 0 is none.
+	UndeletePeriod    *time.Duration `json:"undelete_period,omitempty"`
+	Retention         *time.Duration `json:"retention,omitempty"`
+	MetadataGraceTime *time.Duration `json:"metadata_grace_time,omitempty"`
+	// IsLocked locks the policy that results from the change, permanently.
+	IsLocked bool `json:"is_locked,omitempty"`
+}
+
+// HasPolicy reports whether the settings name a field of the deletion policy.
+func (s BucketSettings) HasPolicy() bool {
+	return s.UndeletePeriod != nil || s.Retention != nil || s.MetadataGraceTime != nil || s.IsLocked
 }
 
 // BucketRequest changes one bucket. It is deduplicated by ID.
