@@ -15,6 +15,7 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 		Logger: p.logger, TLS: tlsConfigs.S3, Domains: p.config.S3Domains, ExtraHandler: p.service, GetTime: p.getTime, Audit: p.audit,
 		HasCurrentCredentials: func() bool { return p.node.Load().Agent.HasCurrentCredentials() },
 		IsCongested:           func() bool { return p.node.Load().Prober.IsCongested() },
+		OnWriteArrival:        func() { p.node.Load().Clock.RequestSamples() },
 	})
 	if p.config.S3Address != "" {
 		listener, err := net.Listen("tcp", p.config.S3Address)

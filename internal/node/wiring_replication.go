@@ -24,6 +24,7 @@ func (n *Node) openReplicas() (err error) {
 		Transport:           config.Transport,
 		Application:         n.application,
 		Maps:                n.Agent,
+		OnReceipt:           n.Clock.RequestSamples,
 		OnFailure:           config.OnFailure,
 		TruncationLogSize:   config.TruncationLogSize,
 		SnapshotChunkSize:   config.SnapshotChunkSize,

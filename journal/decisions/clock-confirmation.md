@@ -8,7 +8,7 @@ The leader now ignores the age that a write without a gateway reports, and dates
 That is after the call's start, whatever any clock shows. The first arrival, and not the last, keeps a refused write's rank.
 `TestFastClientClockDoesNotHideItsPut` failed before. No existing simulation test changed or failed.
 
-## A stop and a gain between two samples: a fix exists, but is not merged
+## A stop and a gain between two samples: fixed
 
 `TestKnownBugClockStopAndGainHideDelete` stops a leader's clock for 200 ms before a delete, and lets it gain 200 ms afterwards.
 Its samples equal those of a right clock, so no rule that uses a sample from before the change can be sound.
@@ -24,14 +24,21 @@ Each step below adds to the previous one. All three refuse that put. They ran ag
 for each put was 1,197, 1,169 and 1,201 µs without the samples, and 1,295, 1,347 and 1,276 µs with the second step (10% more).
 The cost is up to 250 calls a second for each peer, whatever the write rate. The third step keeps up to 576 KB for each peer.
 
-It was not merged because no time was left for the whole simulation suite. It also lacks a limit on the sampled peers, a
+The first prototype was not merged because no time was left for the whole simulation suite. It also lacks a limit on the sampled peers, a
 sample at the arrival of a request's headers and after a snapshot, and new values in `TestConfirmedElapsedTimeIsALowerBound`.
-
-## Also left
-
-A gateway does not confirm an age of up to 20 ms (`appendTrailer`), so a fast clock overstates it by a part of that. Found by reading.
 
 ## The second prototype
 
 Commit 460259e6 has the fix with a limit of three sampled peers, and also confirms a gateway's ages of up to 20 ms. The next commit removes it.
 With it, 630 simulation tests passed and five failed. Those were not diagnosed, and its CPU cost was not measured. Its commit message lists them and the remaining checks.
+
+## The five failures, and the merged fix
+
+The merged fix is that commit with a token bucket: 8 samples at once, then one every 4 ms. That also redrew every schedule, so a pass of the last three rows proves nothing.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestPutsThatWaitForAnElectionAllSucceed` | A regression. A checkpoint's append 3.9 ms earlier delayed the samples of a put, and three of five nodes died meanwhile. No two peers could date that put. | The token bucket. Under load, three failures within 4 ms of a write can still give 503 to a late write of its key. |
+| `TestAuditDiscardReplacesBatchesOfRemovedNodesConcurrently` | 266 batches made five groups of 64, at 5 s each. | 256 at a time |
+| The two in `blank_machine_test.go` | The blank machine joined because the data was readable without the three nodes, and the repair succeeded. A 5+2 stripe omits two of nine nodes, so the tests' premise depends on the schedule. | None |
+| `TestFullClusterIsHealthyAfterARecoveryBesideAStaleSurvivor` | The first checkpoint after the recovery found the disks full three times, and then backed off. One segment stayed degraded, with too few chunks. The five chunks that the other nodes freed as orphans were of another stripe. | None. **Open.** Set `sampleBurstCount` to 1 on 2d407968 with this fix, or check out 460259e6. |

@@ -72,6 +72,6 @@ the history, which would remove one record for each apply.
 
 ## Not covered
 
-- One machine whose clock stops and starts to run fast between the same two samples. Closing that needs a sample after each write.
+- One machine whose clock stops and starts to run fast between the same two samples. [Closed later](clock-confirmation.md) with a sample after each write.
 - A Go client with a fast clock overstated the age of its own call. [Since fixed](clock-confirmation.md).
 - An idle shard trims its history only with its next write.

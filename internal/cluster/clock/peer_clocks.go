@@ -19,24 +19,22 @@ const (
 	Never = time.Duration(math.MinInt64 / 2)
 	// DriftDivisor bounds the rates of two right clocks: they differ by at most one part in it.
 	DriftDivisor = 1000
-	// A confirmation waits up to resampleTimeout for new samples, which each peer gives at most every minSampleInterval.
-	resampleTimeout   = 250 * time.Millisecond
+	// A confirmation waits up to resampleTimeout for new samples.
+	resampleTimeout = 250 * time.Millisecond
+	// After a burst of sampleBurstCount samples, a peer gives one every minSampleInterval.
+	sampleBurstCount  = 8
 	minSampleInterval = 4 * time.Millisecond
 	// From maxSampleCount samples of a peer on, two are at least their age divided by sampleAgeDivisor apart.
-	maxSampleCount   = 160
-	sampleAgeDivisor = 4
-	// baseSampleCount is the number of samples before a time that are compared, because one may have been slow.
+	maxSampleCount   = 24000
+	sampleAgeDivisor = 1000
+	// baseSampleCount is the number of samples next to a time that are compared, because one may have been slow.
 	baseSampleCount = 2
+	// eventPeerCount is the number of responsive peers that RequestSamples calls. One of them is redundant.
+	eventPeerCount = wrongClockCount + 1
 )
 
 // peerSample says that a peer's clock showed wallTime between two local times.
 type peerSample struct{ wallTime, sentAt, receivedAt time.Duration }
-
-// hasGained reports whether the local clock has certainly run fast between two samples.
-func hasGained(first, last peerSample) bool {
-	gap := last.sentAt - first.receivedAt
-	return last.wallTime-first.wallTime < gap-gap/DriftDivisor
-}
 
 // peerClock is the samples of one peer, oldest first. There is at least one.
 type peerClock struct {
@@ -44,7 +42,13 @@ type peerClock struct {
 	samples []peerSample
 	// requestedAt is the start of the last call for a confirmation. It is in the future while that call waits to start.
 	requestedAt time.Duration
+	// rateLimitAt is the earliest start that the rate limit allowed for that call.
+	rateLimitAt time.Duration
 	isSampling  bool
+	// needsSample means that RequestSamples was called after the start of the running call.
+	needsSample bool
+	// hasFailed means that the last such call has failed, and no sample was added since.
+	hasFailed bool
 }
 
 func (p *peerClock) getLatest() peerSample { return p.samples[len(p.samples)-1] }
@@ -62,7 +66,7 @@ func (p *peerClock) add(added peerSample) {
 		}
 		p.samples = kept
 	}
-	p.samples = append(p.samples, added)
+	p.samples, p.hasFailed = append(p.samples, added), false
 }
 
 // splitSamples returns the last samples that were requested before localTime, and all later ones.
@@ -72,23 +76,11 @@ func (p *peerClock) splitSamples(localTime time.Duration) (before, after []peerS
 }
 
 // getMinElapsed returns the least time that has passed on the peer's clock between localTime and the latest sample.
+// It uses no earlier sample, because a stop before localTime and a gain after it cancel each other.
 func (p *peerClock) getMinElapsed(localTime time.Duration) (elapsed time.Duration) {
-	before, after := p.splitSamples(localTime)
-	if len(after) == 0 {
-		return 0
-	}
-	for _, base := range after {
+	_, after := p.splitSamples(localTime)
+	for _, base := range after[:min(len(after), baseSampleCount)] {
 		elapsed = max(elapsed, p.getLatest().wallTime-base.wallTime)
-	}
-	// A clock that runs fast before or after the interval of localTime may hide a stop in it.
-	if len(before) > 0 && hasGained(before[0], before[len(before)-1]) || hasGained(after[0], p.getLatest()) {
-		return elapsed
-	}
-	for _, base := range before {
-		// If the local clock has lost time after base, that may have been before localTime.
-		if gap := after[0].receivedAt - base.sentAt; after[0].wallTime-base.wallTime <= gap+gap/DriftDivisor {
-			elapsed = max(elapsed, p.getLatest().wallTime-base.wallTime-(localTime-base.sentAt))
-		}
 	}
 	return elapsed
 }
@@ -142,8 +134,7 @@ func (c *Clock) confirmBound(limit time.Duration, getBound func(*peerClock) time
 		bound, isPending := clocks.getConfirmedBound(getBound), false
 		for _, peer := range clocks.peers {
 			if bound > limit && !peer.isSampling && peer.requestedAt < calledAt {
-				peer.isSampling, peer.requestedAt = true, max(scheduler.Now(), peer.requestedAt+minSampleInterval)
-				scheduler.Go(func() { c.sampleAgain(peer) })
+				c.startSample(peer)
 			}
 			isPending = isPending || peer.isSampling && calledAt-peer.requestedAt < resampleTimeout
 		}
@@ -159,14 +150,47 @@ func (c *Clock) confirmBound(limit time.Duration, getBound func(*peerClock) time
 	}
 }
 
+// RequestSamples follows an event that ConfirmTime may have to date. It never blocks.
+func (c *Clock) RequestSamples() {
+	now := c.config.Scheduler.Now()
+	c.peerClocks.mutex.Lock()
+	defer c.peerClocks.mutex.Unlock()
+	responsiveCount := 0
+	for _, peer := range c.peerClocks.peers {
+		isTimeoutElapsed := now-peer.requestedAt >= resampleTimeout
+		if !peer.hasFailed && (!peer.isSampling || !isTimeoutElapsed) {
+			responsiveCount++
+		}
+		if peer.isSampling {
+			peer.needsSample = peer.needsSample || peer.requestedAt <= now
+		} else if !peer.hasFailed || isTimeoutElapsed {
+			c.startSample(peer)
+		}
+		if responsiveCount == eventPeerCount {
+			return
+		}
+	}
+}
+
+// startSample requires the mutex.
+func (c *Clock) startSample(peer *peerClock) {
+	peer.isSampling, peer.needsSample = true, false
+	now := c.config.Scheduler.Now()
+	peer.rateLimitAt = max(peer.rateLimitAt, now-sampleBurstCount*minSampleInterval) + minSampleInterval
+	peer.requestedAt = max(now, peer.rateLimitAt)
+	c.config.Scheduler.Go(func() { c.sampleAgain(peer) })
+}
+
 func (c *Clock) sampleAgain(peer *peerClock) {
 	if delay := peer.requestedAt - c.config.Scheduler.Now(); delay > 0 {
 		sched.Sleep(c.config.Scheduler, delay)
 	}
-	_, _, _, _ = readPeerClock(&c.config, peer.address, &c.peerClocks) // A failure confirms nothing.
+	_, _, _, err := readPeerClock(&c.config, peer.address, &c.peerClocks)
 	c.peerClocks.mutex.Lock()
 	defer c.peerClocks.mutex.Unlock()
-	peer.isSampling = false
+	if peer.isSampling, peer.hasFailed = false, err != nil; peer.needsSample {
+		c.startSample(peer)
+	}
 	if c.peerClocks.callEnded != nil {
 		c.peerClocks.callEnded.Set()
 		c.peerClocks.callEnded = nil

@@ -11,11 +11,12 @@ func TestConfirmedElapsedTimeIsALowerBound(t *testing.T) {
 		wallTimes           [4]time.Duration
 		eventTime, expected time.Duration
 	}{
-		"right":              {[...]time.Duration{0, 6, 12, 18}, 9, 9},
-		"fast":               {[...]time.Duration{0, 4, 8, 12}, 6, 4},
-		"stopped":            {[...]time.Duration{0, 6, 14, 20}, 11, 6},
-		"stopped, then fast": {[...]time.Duration{0, 6, 12, 16}, 10, 4},
-		"fast, with a stop":  {[...]time.Duration{0, 4, 10, 16}, 8, 6},
+		"right":               {[...]time.Duration{0, 6, 12, 18}, 9, 6},
+		"stop and equal gain": {[...]time.Duration{0, 6, 12, 18}, 11, 6},
+		"fast":                {[...]time.Duration{0, 4, 8, 12}, 6, 4},
+		"stopped":             {[...]time.Duration{0, 6, 14, 20}, 11, 6},
+		"stopped, then fast":  {[...]time.Duration{0, 6, 12, 16}, 10, 4},
+		"fast, with a stop":   {[...]time.Duration{0, 4, 10, 16}, 8, 6},
 	} {
 		var peer peerClock
 		for index, wallTime := range test.wallTimes {

@@ -222,6 +222,7 @@ func (r *replica) loadMachine(appliedIndex uint64) error {
 	if err != nil {
 		return fmt.Errorf("load shard %d at index %d: %w", r.key.shard, appliedIndex, err)
 	}
+	r.host.reportReceipt()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	clear(r.payloads.retained)

@@ -44,6 +44,8 @@ type Config struct {
 	RollbackMarkerStore RollbackMarkerStore
 	// Governor is nil if nothing is paced.
 	Governor *admission.Governor
+	// OnReceipt, unless nil, is called after each log append and each load of a state machine. It must not block.
+	OnReceipt func()
 	// OnFailure is called once, in a task of its own, when the SSD has failed, is corrupt or was
 	// rolled back. The Host sends nothing afterwards.
 	OnFailure func(error)

@@ -96,6 +96,7 @@ func (r *replica) persistAppend(m *raftpb.Message) {
 	if len(entries) > 0 {
 		now := r.host.scheduler.Now()
 		r.receipts.noteAppend(entries, now)
+		r.host.reportReceipt()
 		if r.leader != nil {
 			r.upToDateTime = now
 		}

@@ -64,6 +64,9 @@ type Write struct {
 func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 	state := writeState{request: r.newRequest(ctx, write.Shard, write.Timeout), write: write, id: NewRequestID(r.scheduler)}
 	state.calledAt = state.startedAt
+	if r.Clock != nil {
+		r.Clock.RequestSamples()
+	}
 	state.options = GetWriteOptions(ctx)
 	if caller := state.options.Caller; caller != nil {
 		timing := caller.GetTiming()

@@ -59,7 +59,8 @@ func (w *writeState) appendTrailer(body [][]byte) [][]byte {
 	}
 	calledAt := w.calledAt
 	// A fast local clock would date this call before the deadline of one that was abandoned earlier.
-	if w.router.Clock != nil && w.router.scheduler.Now()-calledAt > maxClockError {
+	// An age of up to maxClockError uses the existing samples, without a wait.
+	if w.router.Clock != nil {
 		calledAt = w.router.Clock.ConfirmTime(calledAt, calledAt+maxClockError)
 	}
 	w.trailer.Timing.Age = w.router.scheduler.Now() - calledAt

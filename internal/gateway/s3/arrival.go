@@ -94,6 +94,14 @@ func (r *request) noteSignatureAge() error {
 	return nil
 }
 
+// reportWriteArrival lets the node sample its peers' clocks, which then confirm the wait for the request's body.
+func (r *request) reportWriteArrival() error {
+	if onWriteArrival := r.server.config.OnWriteArrival; onWriteArrival != nil && !r.isRead() {
+		onWriteArrival()
+	}
+	return nil
+}
+
 // convertToWallTime converts a time of scheduler.Now. It reads both clocks again after a pause between them.
 func convertToWallTime(scheduler sched.Scheduler, monotonicTime time.Duration) time.Time {
 	for {

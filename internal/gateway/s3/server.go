@@ -90,6 +90,8 @@ type Config struct {
 	GetTime func() time.Time
 	// HasCurrentCredentials reports whether Maps has missed no revocation. The default is true.
 	HasCurrentCredentials func() bool
+	// OnWriteArrival, unless nil, is called once the headers of a write are authenticated. It must not block.
+	OnWriteArrival func()
 	// TLS, if not nil, makes the server accept only TLS.
 	TLS *tls.Config
 	// Domains enables host addressing: BUCKET.DOMAIN selects a bucket. localhost is always included.
@@ -298,7 +300,7 @@ func (r *request) admit() error {
 	r.applyCORS(r.Method, "")
 	for _, step := range [...]func(*request) error{
 		(*request).checkOverload, (*request).authenticate, (*request).noteSignatureAge,
-		(*request).admitConnection,
+		(*request).reportWriteArrival, (*request).admitConnection,
 		(*request).checkHeaders, (*request).route, (*request).authorize, (*request).parseTicket,
 		(*request).identifyWrite, (*request).prepareBody,
 	} {

@@ -62,6 +62,7 @@ type Write struct {
 // NewWrite describes a request that has just arrived at a shard with the range shardKeys.
 func (o *Orderer) NewWrite(request *protocol.WriteRequest, shardKeys tile.Range) Write {
 	write := Write{WritePrecondition: sequencer.NewPrecondition(request, o.term.Sequencer), Mutations: request.Mutations, shardKeys: shardKeys}
+	o.term.Clock.RequestSamples()
 	o.correctSignatureAge(write.WritePrecondition)
 	return write
 }
