@@ -42,3 +42,10 @@ The merged fix is that commit with a token bucket: 8 samples at once, then one e
 | `TestAuditDiscardReplacesBatchesOfRemovedNodesConcurrently` | 266 batches made five groups of 64, at 5 s each. | 256 at a time |
 | The two in `blank_machine_test.go` | The blank machine joined because the data was readable without the three nodes, and the repair succeeded. A 5+2 stripe omits two of nine nodes, so the tests' premise depends on the schedule. | None |
 | `TestFullClusterIsHealthyAfterARecoveryBesideAStaleSurvivor` | The first checkpoint after the recovery found the disks full three times, and then backed off. One segment stayed degraded, with too few chunks. The five chunks that the other nodes freed as orphans were of another stripe. | None. **Open.** Set `sampleBurstCount` to 1 on 2d407968 with this fix, or check out 460259e6. |
+
+The whole suite then passed 634 tests and failed two others:
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestPutsInTheBacklogOfALeaderSucceed` | A regression. The leader was paused 2.4 ms after a put, before its samples, and never asked others about its own term. | It asks its followers whenever only the confirmation is missing. |
+| `TestRestartDoesNotReadTheIndex` | The test summed the tiles while a put of `startSeal` was still retrying. | `runScenario` waits for those puts. |

@@ -82,7 +82,9 @@ func (n *Node) findTimes(term *leadership.Term, keys []tile.RoutingKey, changes 
 		if times.startedBy[index] <= since {
 			continue
 		}
-		if change.Position.Term != ownTerm {
+		// A leader that was paused before it had sampled its peers cannot confirm its own receipt.
+		receivedBy, isFound := history.FindReceipt(change.Position)
+		if change.Position.Term != ownTerm || isFound && receivedBy-change.Age <= since {
 			n.askForTimes(history, times, index, since)
 		}
 		if change.Certainty == writehistory.BeforeStart && times.startedBy[index] > since {

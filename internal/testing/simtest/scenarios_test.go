@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/status"
@@ -39,6 +40,11 @@ func runScenario(t *testing.T, options simcluster.Options, scenario func(r *tria
 		options.Seed = seed
 		runTrial(t, options, func(r *trial) {
 			scenario(r)
+			for _, ended := range r.backgroundPuts {
+				if !ended.Wait(background, r.Main, time.Minute) {
+					r.Fatalf("a put of startSeal has not returned within a minute")
+				}
+			}
 			r.verifyCluster()
 		})
 	}
@@ -74,7 +80,12 @@ func (r *trial) startSeal(name string) {
 		rest = append(rest, r.newTile(name+"-rest/filler", max(missingSize, 16)))
 	}
 	r.Require(r.observer.putTiles(background, first...))
-	r.Main.Go(func() { _ = r.observer.putTiles(background, rest...) })
+	ended := &sched.Event{}
+	r.backgroundPuts = append(r.backgroundPuts, ended)
+	r.Main.Go(func() {
+		_ = r.observer.putTiles(background, rest...)
+		ended.Set()
+	})
 	if _, isFound := r.waitForStep(time.Second, func(step simcluster.Step) bool { return step.Kind == simcluster.StepCapacityWrite }); !isFound {
 		r.Fatalf("no seal has started")
 	}

@@ -66,6 +66,8 @@ type trial struct {
 	events        []string
 	onStep        func(step simcluster.Step)
 	traceHash     uint64
+	// backgroundPuts has an event for each put of startSeal, which is set when it returns.
+	backgroundPuts []*sched.Event
 	// lastDeliveryAt is when the messages with a long delay have arrived.
 	lastDeliveryAt time.Duration
 	// isFull means that the cluster has no space to replace a machine.
