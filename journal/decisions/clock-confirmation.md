@@ -32,9 +32,9 @@ sample at the arrival of a request's headers and after a snapshot, and new value
 Commit 460259e6 has the fix with a limit of three sampled peers, and also confirms a gateway's ages of up to 20 ms. The next commit removes it.
 With it, 630 simulation tests passed and five failed. Those were not diagnosed, and its CPU cost was not measured. Its commit message lists them and the remaining checks.
 
-## The five failures, and the merged fix
+## The five failures, and the third version
 
-The merged fix is that commit with a token bucket: 8 samples at once, then one every 4 ms. That also redrew every schedule, so a pass of the last three rows proves nothing.
+The third version is that commit with a token bucket: 8 samples at once, then one every 4 ms. That also redrew every schedule, so a pass of the last three rows proves nothing.
 
 | Test | Cause | Change |
 |---|---|---|
@@ -49,3 +49,27 @@ The whole suite then passed 634 tests and failed two others:
 |---|---|---|
 | `TestPutsInTheBacklogOfALeaderSucceed` | A regression. The leader was paused 2.4 ms after a put, before its samples, and never asked others about its own term. | It asks its followers whenever only the confirmation is missing. |
 | `TestRestartDoesNotReadTheIndex` | The test summed the tiles while a put of `startSeal` was still retrying. | `runScenario` waits for those puts. |
+
+The whole suite was not run again after those two changes.
+
+## Cost, and where the request path spends its time
+
+One run with the fix, without a control: the peak mix through S3 with TLS, five throttled RAM-backed nodes, 5,069 operations a second, at a load average of 280.
+An operation took 551 µs of CPU, 6.1 messages, 44 system calls, 15 context switches and 265 allocations (56 KB).
+
+| Inclusive share of `perf` samples | % |
+|---|---|
+| `runtime.schedule` | 16 |
+| Apply, on all replicas | 12 |
+| `rawsocket.Send` | 9 |
+| S3 handlers | 9 |
+| Allocation | 8 |
+| Clock samples, only the calling task | 3.6 |
+
+## Open
+
+- The samples are JSON calls, with a task on each side. Next: a binary inline handler, or readings on the replication messages that flow anyway.
+- No test covers the limit of three peers, or the samples after headers and snapshots.
+- The planted bugs `sample-before-event`, `unconfirmed-short-call` and `unconfirmed-clock` were not run, and neither was golangci-lint.
+- The two tests in `blank_machine_test.go` should choose three nodes of one stripe.
+- No speed work on the request path was started.
