@@ -86,7 +86,13 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if actual, err := decodeLike(expected, bytes.Join(expected.Encode(), nil)); err != nil || !reflect.DeepEqual(actual, expected) {
+		encoded := bytes.Join(expected.Encode(), nil)
+		if request, isWrite := expected.(*WriteRequest); isWrite {
+			// The sender appends a trailer for each attempt. That of level 3 can express every decoded one.
+			request.HasLevel3 = true
+			encoded = request.Append(encoded)
+		}
+		if actual, err := decodeLike(expected, encoded); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("decoded %+v and %v, expected %+v", actual, err, expected)
 		}
 	})
