@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -134,6 +135,9 @@ func (j *Set) Schedule() {
 	status := j.term.Replica.GetStatus()
 	j.runner.lock()
 	defer j.runner.unlock()
+	if j.isAwaitingImport(clusterMap) {
+		return
+	}
 	j.Sealer.updateSealThreshold(clusterMap, status.IsStagingUnderPressure)
 	j.Sealer.scheduleSeal()
 	j.Checkpointer.scheduleCheckpoint(clusterMap)
@@ -152,6 +156,13 @@ func (j *Set) Schedule() {
 	j.slides.scheduleMaintenance(clusterMap)
 	j.SlideIndexer.scheduleIndexing(clusterMap)
 	j.SlideIndexer.scheduleHistoryExpiry(clusterMap)
+}
+
+// isAwaitingImport reports whether the shard is the child of a split whose import has not begun. A task that started now
+// could still be running during the import, and would then change the imported records.
+func (j *Set) isAwaitingImport(clusterMap *clustermap.Map) bool {
+	isOwn := func(pending clustermap.Shard) bool { return pending.ID == j.term.ID }
+	return j.state.GetRangeState().Depth == 0 && slices.ContainsFunc(clusterMap.PendingShards, isOwn)
 }
 
 // scheduleReclaim follows a compaction or a checkpoint at once, because on full disks each step of reclaiming space

@@ -330,6 +330,12 @@ func (s *splitCopy) handOff() error {
 	}
 	step := &state.SplitOperation{Step: state.StepHandOff, Target: parent}
 	for _, child := range s.children {
+		// The apply of a reference to an unknown segment would end every replica's process.
+		for _, reference := range child.references {
+			if _, isSent := child.sentSegments[reference.Segment]; !isSent {
+				return fmt.Errorf("child %d refers to segment %v, which this attempt has not sent", child.childID, reference.Segment)
+			}
+		}
 		step.References = append(step.References, child.references...)
 	}
 	return s.term.CommitWithRetry(step, nil)
