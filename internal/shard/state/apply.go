@@ -146,7 +146,7 @@ func (c *applyContext) applyEntry(entry replication.Entry, decoded Command) []Wr
 		c.changedPayloads = append(c.changedPayloads, c.payload)
 	}
 	results := make([]WriteResult, len(decoded.Operations))
-	c.hasLevel3 = decoded.HasLevel3()
+	c.hasLevel3, c.checkpoints.entryIndex = decoded.HasLevel3(), entry.Index
 	for index, applied := range decoded.Operations {
 		c.operationPosition = tileindex.Position{
 			Depth: c.rangeState.Load().Depth, Term: decoded.Position.Term, Index: entry.Index, Operation: index,

@@ -53,6 +53,8 @@ type checkpointState struct {
 	// batch is that of the running Apply, whose last entry is lastIndex.
 	batch                 trackingBatch
 	firstIndex, lastIndex uint64
+	// entryIndex is the entry that is being applied. It dates changes, so that they do not depend on the grouping of entries.
+	entryIndex uint64
 }
 
 // trackingBatch collects the keys that a checkpoint must follow.
@@ -107,7 +109,7 @@ func (s *checkpointState) beginBatch(batch kv.Batch, firstIndex, lastIndex uint6
 // noteTile is told of each entry that is added (sign 1) or removed (sign -1).
 func (s *checkpointState) noteTile(entry *tileindex.Entry, sign int) {
 	if !entry.Location.IsStaged() || sign < 0 && s.Manifest != nil && entry.Location.PayloadIndex <= s.Manifest.Index {
-		s.UrgentIndex = s.lastIndex
+		s.UrgentIndex = s.entryIndex
 	}
 }
 
@@ -119,7 +121,7 @@ func (c *applyContext) noteOperation(applied Operation) {
 		isUrgent = slices.ContainsFunc(o.Mutations, func(mutation protocol.Mutation) bool {
 			return mutation.Kind != protocol.MutationPut && mutation.Kind != protocol.MutationDelete
 		})
-		if s := &c.checkpoints; s.WaitingSince == 0 && s.UrgentIndex == s.lastIndex {
+		if s := &c.checkpoints; s.WaitingSince == 0 && s.UrgentIndex == s.entryIndex {
 			s.WaitingSince = o.ModifiedAt
 		}
 	case *RelocateOperation:
@@ -142,7 +144,7 @@ func (c *applyContext) noteOperation(applied Operation) {
 		isUrgent = true
 	}
 	if isUrgent {
-		c.checkpoints.UrgentIndex = c.checkpoints.lastIndex
+		c.checkpoints.UrgentIndex = c.checkpoints.entryIndex
 	}
 }
 
@@ -152,7 +154,7 @@ func (c *applyContext) markVacated(id chunkstore.SegmentID) {
 	}
 	if source := c.findSegment(id); source != nil {
 		c.segments.pin(source)
-		source.VacatedIndex = c.checkpoints.lastIndex
+		source.VacatedIndex = c.checkpoints.entryIndex
 		c.checkpoints.VacatedIndex, c.checkpoints.UrgentIndex = source.VacatedIndex, source.VacatedIndex
 	}
 }
@@ -160,14 +162,14 @@ func (c *applyContext) markVacated(id chunkstore.SegmentID) {
 // noteRemovedEntry keeps the segment of an overwritten tile for the last checkpoint, which lacks the new content.
 func (c *applyContext) noteRemovedEntry(entry *tileindex.Entry, isOverwritten bool) {
 	if isOverwritten && isLargeObject(entry) {
-		c.checkpoints.OverwrittenIndex, c.checkpoints.lastOverwriteIndex = c.checkpoints.lastIndex, c.checkpoints.lastIndex
+		c.checkpoints.OverwrittenIndex, c.checkpoints.lastOverwriteIndex = c.checkpoints.entryIndex, c.checkpoints.entryIndex
 	}
 	if !entry.Location.IsSealed() {
 		return
 	}
 	source := c.getSegment(entry.Location.Segment)
 	if isOverwritten {
-		source.VacatedIndex, c.checkpoints.lastOverwriteIndex = c.checkpoints.lastIndex, c.checkpoints.lastIndex
+		source.VacatedIndex, c.checkpoints.lastOverwriteIndex = c.checkpoints.entryIndex, c.checkpoints.entryIndex
 	}
 	if source.LiveBytes == 0 {
 		c.checkpoints.OverwrittenIndex = max(c.checkpoints.OverwrittenIndex, source.VacatedIndex)
@@ -177,7 +179,7 @@ func (c *applyContext) noteRemovedEntry(entry *tileindex.Entry, isOverwritten bo
 // logChangedKeys follows the last change to the batch, and precedes its commit.
 func (m *Machine) logChangedKeys() {
 	s := &m.checkpoints
-	if s.batch.keys.IsEmpty() && !s.batch.hasDeletedSpan && s.UrgentIndex != s.lastIndex {
+	if s.batch.keys.IsEmpty() && !s.batch.hasDeletedSpan && s.UrgentIndex < s.firstIndex {
 		return
 	}
 	maxSize := firstKeyLogSize

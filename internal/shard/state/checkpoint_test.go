@@ -20,6 +20,17 @@ func listCheckpointOperations() []Operation {
 	}
 }
 
+func TestReplayInOneBatchLeavesNoChangeAfterTheCheckpoint(t *testing.T) {
+	original := newSlideShard(t, 1, level3CommandVersion)
+	original.commit(&AdoptOperation{}, 0)
+	original.commit(&CheckpointOperation{Manifest: &checkpoint.Manifest{Term: 1, Index: 1}}, 0)
+	restarted := newSlideShard(t, 1, level3CommandVersion)
+	restarted.applyEntries(original.log...)
+	if urgentIndex := restarted.GetView().GetCheckpointStatus().UrgentIndex; urgentIndex != 1 {
+		t.Errorf("UrgentIndex is %d, expected 1, which the checkpoint covers", urgentIndex)
+	}
+}
+
 func TestRecordsOfUnknownKindsAreCheckpointedAndRestored(t *testing.T) {
 	key, value := []byte("\xe0suffix"), []byte("\x07a later version")
 	var part []byte

@@ -70,7 +70,7 @@ func (e blockEffects) removeBlock(lastKey tile.RoutingKey, stamp tileindex.Stamp
 	totals := block.SumTiles(tileindex.AllKeys)
 	c.totals.TileCount -= totals.TileCount
 	c.totals.LiveBytes -= totals.Bytes
-	c.checkpoints.UrgentIndex = c.checkpoints.lastIndex
+	c.checkpoints.UrgentIndex = c.checkpoints.entryIndex
 	for id, liveBytes := range block.VisitSegments {
 		c.updateSegment(id, -liveBytes)
 		c.noteRemovedEntry(&tileindex.Entry{Location: tileindex.Location{Segment: id}}, false)
