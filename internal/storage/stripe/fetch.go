@@ -117,12 +117,18 @@ func (f *fetch) getSourceRank(position int) sourceRank {
 	switch node := f.clusterMap.GetNode(id); {
 	case node == nil || node.State != clustermap.NodeUp:
 		return sourceDown
-	case node.HasSlowChunks():
+	case node.HasSlowChunks() && !f.toleratesOutages(node):
 		return sourceDemoted
 	case f.store.health.getNode(id).isUnresponsive && !f.isRelayed(position):
 		return sourceUnresponsive
 	}
 	return sourceUp
+}
+
+// toleratesOutages reports whether a bulk fetch reads from node between its outages. A decode reads DataCount times the
+// bytes, which costs a scan more than a hedge at the start of each outage.
+func (f *fetch) toleratesOutages(node *clustermap.Node) bool {
+	return f.priority == chunkstore.PriorityBulk && node.Demotion.Fault == clustermap.FaultFlapping && node.SlowDisk == ""
 }
 
 // isImpossible reports whether a target has failed and cannot be decoded. If a chunk is missing, its

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 )
@@ -50,6 +51,21 @@ func TestDegradedReadsHaveLimitedInputs(t *testing.T) {
 		}
 		if count := countRefusals(30); count != 6 {
 			t.Errorf("%d of 30 slow reads were refused, expected 6", count)
+		}
+	})
+}
+
+func TestOnlyBulkFetchesReadFromAFlappingNode(t *testing.T) {
+	runSimulation(t, 1, 22, func(c *fakeCluster, reader Store) {
+		layout := c.writeSegment(t, reader, newTiles(1, 400, 12_000)).layout
+		for _, fault := range []clustermap.Fault{clustermap.FaultFlapping, clustermap.FaultSlow} {
+			c.clusterMap.GetNode(layout.Chunks[0].Node).Demotion.Fault = fault
+			for priority := range chunkstore.PriorityBackground {
+				_, isDecoded, err := reader.(*store).fetchRanges(fetchRequest{layout: layout, targets: []int{0}, length: 4096, priority: priority})
+				if expected := fault != clustermap.FaultFlapping || priority != chunkstore.PriorityBulk; err != nil || isDecoded != expected {
+					t.Errorf("fault %q, priority %d: isDecoded is %v with error %v, expected %v", fault, priority, isDecoded, err, expected)
+				}
+			}
 		}
 	})
 }
