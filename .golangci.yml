@@ -10,6 +10,17 @@ linters:
       forbid:
         - pattern: ^codec\.(Index|Block\w*|Slide\w*)Record(Kind)?\b
           msg: Only package tileindex keys and encodes the records of the index.
+    misspell:
+      # The technical term for each everyday word, in comments, messages and names of one word.
+      extra-words:
+        - {typo: folder, correction: directory}
+        - {typo: folders, correction: directories}
+        - {typo: founder, correction: bootstrap}
+        - {typo: lent, correction: referenced}
+        - {typo: patience, correction: timeout}
+        - {typo: wanted, correction: expected}
+        - {typo: wedged, correction: stalled}
+        - {typo: witness, correction: voter}
   exclusions:
     presets: [std-error-handling]
     rules:
