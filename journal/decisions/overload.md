@@ -140,4 +140,7 @@ Reads count as slow only while the [latency probes](slow-nodes.md) queue too. Ot
 
 **Open.** By the script's rule, the four runs took 15, 10, 10 and 18 s, so the target of 10 s is missed. With a `net/http` caller on a busier machine, 42% of the puts
 succeeded from 5 to 15 s after the pause, and 96% in the next 10 s. Three attempts offer 1.8 times the capacity, so what remains is probably the cost of a refusal and of a new connection, which was not lowered.
-The same cost keeps S3 below 90% of its capacity at twice the load; that was not measured again. The limiter is not in the simulation, which has no HTTP server.
+The same cost keeps S3 below 90% of its capacity at twice the load; that was not measured again.
+
+`simtest/gateway_limit_test.go` runs the limiter in the simulation, behind a link of 800 puts a second. There a storm ends within 3 s of the pause, because a refusal costs nothing.
+Its first version stalled for a second in every three: the gateway was demoted as slow, and the 128 KiB probes of a slow node filled its link.

@@ -36,6 +36,9 @@ Devices are timed by their own node, below the disk scheduler's queue, and compa
   only the model has tested this. It was the only false verdict in 30 pairs of clusters.
 - Dropping the demotion while the node is `down`: its observers then forgot their failed probes, and a flapping link never became `flapping`.
 - The first evidence named the link for a starved processor, because the slow node's own heartbeat was older than the verdict. It is now replaced once, after 5 s.
+- "The large probes find a flapping link." They leave every 4 s until one fails, and then every second, so an outage of 2 s in every 5 s fails one of them or none. The verdict needs five,
+  and the node stayed `slow` for over 30 s with some schedules (seed 4 of `TestFlappingNodeIsNamedWithAnySchedule`). An outage that a latency probe finds now counts as a failed probe,
+  but only for a peer that is demoted already, so that it cannot demote a healthy one. Seeds 1 to 24 pass.
 
 ## Results
 
@@ -67,8 +70,6 @@ At the whole peak share (d0069705, without a repair, one run each, load average 
 ## Open
 
 - Until the verdict, requests to a node with a slow link or processor wait longer than the 1.5 s of a failover.
-- `TestSlowNodeIsNamedAndAvoided/flapping_link_of_node_1` failed at 9d76202f, and passes with later schedules without a fix. After 30 s the node was demoted and avoided, but still
-  named `slow` and not `flapping`. Probably an outage of 2 s fails only one of the large probes, of which that verdict needs five. The outages that the latency probes see could count too.
 - A node that is faulty and also 1.5 times as busy as the median one is not demoted. Neither is one whose delays stay below 32 ms.
 - If all nodes are overloaded, a slow one stands out later. On a machine on which the control's p99 exceeded 1 s, the verdict took 7 s, and 237 requests failed. In another such run,
   with an unmerged build, `status` named a 10 Mbit/s link after 13 s, and 1,373 failed. The thresholds of 1 s and 2 s were added for that, without a measurement.

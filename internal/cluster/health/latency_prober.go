@@ -47,6 +47,8 @@ var largeProbePadding = make([]byte, largeProbeSize)
 type latencyProber struct {
 	config     Config
 	rateRaised sched.Signal
+	// reportOutage receives the first failed probe of each outage of a demoted peer.
+	reportOutage func(peer target, err error)
 
 	mutex sync.Mutex
 	// links includes the peers that are down, so that their results outlast a short outage.
@@ -82,8 +84,8 @@ func (e *rateEnds) getRate(now time.Duration) probeRate {
 	return rate
 }
 
-func startLatencyProber(config Config) *latencyProber {
-	p := &latencyProber{config: config, rateRaised: config.Scheduler.NewSignal()}
+func startLatencyProber(config Config, reportOutage func(peer target, err error)) *latencyProber {
+	p := &latencyProber{config: config, rateRaised: config.Scheduler.NewSignal(), reportOutage: reportOutage}
 	config.Server.HandleInline(rpc.MethodProbeLatency, func(request rpc.Request, responder rpc.Responder) rpc.Starter {
 		if len(request.Body) > 0 {
 			p.raiseRate(&p.peerRateEnds, min(probeRate(request.Body[0]), rateSuspicious))
@@ -161,8 +163,11 @@ func (p *latencyProber) startRound(dueAt time.Duration) (probes []func(), rate p
 		}
 		peer.isProbing = true
 		probes = append(probes, func() {
-			p.config.Transport.StartCall(nil, peer.address, rpc.MethodProbeLatency, probeTimeout,
-				func(_ []byte, err error) { p.recordResult(peer, now, err) }, header, padding)
+			p.config.Transport.StartCall(nil, peer.address, rpc.MethodProbeLatency, probeTimeout, func(_ []byte, err error) {
+				if isNewOutage := p.recordResult(peer, now, err); isNewOutage && node.IsDemoted() {
+					p.reportOutage(peer.target, err)
+				}
+			}, header, padding)
 		})
 	}
 	return probes, rate
@@ -186,7 +191,7 @@ func (p *latencyProber) updateLinks() {
 
 // recordResult counts an outage of any length as at most two late probes, at its start and its end. So one pause is
 // too little evidence, and two are enough. A probe of a stopped process fails at once, and is not late.
-func (p *latencyProber) recordResult(peer *latencyLink, sentAt time.Duration, err error) {
+func (p *latencyProber) recordResult(peer *latencyLink, sentAt time.Duration, err error) (isNewOutage bool) {
 	now := p.config.Scheduler.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -205,6 +210,7 @@ func (p *latencyProber) recordResult(peer *latencyLink, sentAt time.Duration, er
 		}
 		p.ownRateEnds[rateSuspicious] = now + suspicionTime
 	}
+	return peer.isInOutage && !wasInOutage
 }
 
 // getMedianLatency requires p.mutex.

@@ -77,7 +77,8 @@ func StartProber(config Config) *Prober {
 			return nil
 		})
 	}
-	prober := &Prober{latencyProber: startLatencyProber(config), config: config}
+	prober := &Prober{config: config}
+	prober.latencyProber = startLatencyProber(config, prober.recordOutage)
 	config.Scheduler.Go(func() {
 		for round := int(config.NodeID); ; round++ {
 			sched.Sleep(config.Scheduler, probeInterval)
@@ -139,6 +140,16 @@ func (p *Prober) recordResult(peer *link, err error) {
 	if peer.isProbing = false; !errors.Is(err, rpc.ErrOverloaded) {
 		peer.hasResult = true
 		peer.observation.addResult(err)
+	}
+}
+
+// recordOutage counts an outage that a latency probe has found as a failed probe. The other probes miss most short
+// outages, so a flapping node would keep the verdict that it is slow.
+func (p *Prober) recordOutage(peer target, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := slices.IndexFunc(p.links, func(known *link) bool { return known.target == peer }); index >= 0 {
+		p.links[index].observation.addResult(err)
 	}
 }
 

@@ -126,7 +126,11 @@ func (l *steadyLoad) takeTailLatencies() (tails [2]time.Duration) {
 // runSlowNodeTrial calls scenario with ten throttled nodes, on which every read of a sealed tile reaches a disk.
 func runSlowNodeTrial(t *testing.T, configure func(config *node.Config), scenario func(r *trial)) {
 	t.Parallel()
-	options := simcluster.Options{NodeCount: 10, ShardCount: 10, CapacityDiskCount: 2, IsThrottled: true}
+	runSlowNodeSeed(t, 0, configure, scenario)
+}
+
+func runSlowNodeSeed(t *testing.T, seed uint64, configure func(config *node.Config), scenario func(r *trial)) {
+	options := simcluster.Options{Seed: seed, NodeCount: 10, ShardCount: 10, CapacityDiskCount: 2, IsThrottled: true}
 	options.Configure = func(config *node.Config) {
 		if config.CacheSize = 1; configure != nil {
 			configure(config)
@@ -154,6 +158,18 @@ func TestSlowNodeIsNamedAndAvoided(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The verdict must not depend on the phase between the outages and the probes.
+func TestFlappingNodeIsNamedWithAnySchedule(t *testing.T) {
+	t.Parallel()
+	injected := slowFaults[slices.IndexFunc(slowFaults, func(fault slowFault) bool { return fault.name == "flapping link" })]
+	runSeeds(t, 1, 2, func(t *testing.T, seed uint64) {
+		runSlowNodeSeed(t, seed, nil, func(r *trial) {
+			r.Sleep(r.drawDuration(5 * time.Second))
+			r.checkSlowNode(clustermap.NodeID(1+seed%2*6), injected)
+		})
+	})
 }
 
 func (r *trial) checkSlowNode(id clustermap.NodeID, injected slowFault) {
