@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 )
 
@@ -180,6 +181,9 @@ func decodeAttributes(encoded []byte) (Attributes, error) {
 }
 
 func (a *Attributes) setMetadata(name, value string) {
+	if name == tile.FirstWriteName {
+		return
+	}
 	if a.Metadata == nil {
 		a.Metadata = map[string]string{}
 	}

@@ -11,6 +11,9 @@ import (
 // ErrQuotaExceeded accompanies the ErrDenied of a put to a bucket that has reached its quota.
 var ErrQuotaExceeded = errors.New("the bucket has reached its quota")
 
+// ErrRetention accompanies the ErrDenied of a delete or an overwrite of a tile that is younger than its bucket's retention.
+var ErrRetention = errors.New("forbidden by the retention")
+
 // Quota limits the bytes and the tiles of a bucket. A field of 0 is no limit.
 type Quota = clustermap.Quota
 

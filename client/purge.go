@@ -64,6 +64,7 @@ func (c *Client) PurgeBatch(ctx context.Context, bucket string, prefixes []strin
 	if err == nil || len(result.PendingNodes) > 0 {
 		sched.RunLimited(c.scheduler, len(prefixes), maxParallelRequests, func(index int) {
 			results[index].Receipt.IsWholeName = !isPartial
+			results[index].Receipt.IsAuditLocked = c.maps.GetMap().Settings.IsAuditLocked
 			c.issueReceipt(ctx, &results[index], bucket, prefixes[index], startedAt)
 		})
 	}

@@ -6,10 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"time"
-
-	"golang.org/x/term"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/bytesize"
@@ -37,7 +34,7 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		return c.printSelection(ctx, connection)
 	}
 	if c.IsAll && !c.IsConfirmed {
-		if err := c.askConfirmation(ctx); err != nil {
+		if err := askConfirmation(ctx, fmt.Sprintf("--all deletes every tile of the bucket %q", c.Bucket), c.Bucket); err != nil {
 			return err
 		}
 	}
@@ -73,27 +70,6 @@ func (c *deleteCommand) printSelection(ctx context.Context, connection *client.C
 		fmt.Fprintf(output, "dry run: would delete %d tiles (%v) from the bucket %q\n", tileCount, bytesize.Size(totalSize), c.Bucket)
 	}
 	return errors.Join(err, output.Flush())
-}
-
-// askConfirmation returns nil if the user types the name of the bucket.
-func (c *deleteCommand) askConfirmation(ctx context.Context) error {
-	if !term.IsTerminal(int(os.Stdin.Fd())) {
-		return fmt.Errorf("--all deletes every tile of the bucket %q; without a terminal, confirm that with --yes", c.Bucket)
-	}
-	fmt.Fprintf(os.Stderr, "This deletes every tile of the bucket %q permanently. Type its name to confirm: ", c.Bucket)
-	answers := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
-		answers <- strings.TrimSpace(line)
-	}()
-	select {
-	case answer := <-answers:
-		if answer == c.Bucket {
-			return nil
-		}
-	case <-ctx.Done():
-	}
-	return errors.New("not confirmed; nothing was deleted")
 }
 
 func (c *deleteCommand) deleteSelection(ctx context.Context, connection *client.Client) (deletedCount int, err error) {

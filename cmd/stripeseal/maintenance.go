@@ -69,11 +69,14 @@ type settingsCommand struct {
 	Audit          clustermap.AuditMode `placeholder:"MODE" help:"What the audit log records: all, or admin for only the administrative acts."`
 	AuditRetention *time.Duration       `placeholder:"DURATION" help:"Time for which the audit log keeps a record, at least 24h. Lowering it deletes the older records."`
 
+	IsAuditLocked bool `name:"lock-audit" help:"Permanently forbid a shorter audit retention, the mode admin, and the removal of names by a purge."`
+	IsConfirmed   bool `name:"yes" help:"Do not ask before a change that cannot be undone."`
+
 	SlideIndexDelay *time.Duration `placeholder:"DURATION" help:"Time without a change after which a slide gets its compact slide index."`
 }
 
 func (c *settingsCommand) Run(ctx context.Context) error {
-	changed := clustermap.Settings{Audit: c.Audit}
+	changed := clustermap.Settings{Audit: c.Audit, IsAuditLocked: c.IsAuditLocked}
 	for _, flag := range []struct {
 		name          string
 		given, target *time.Duration
@@ -95,6 +98,11 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 	if c.AutomaticScrub {
 		changed.ScrubPeriod = control.AutomaticScrubPeriod
 	}
+	if c.IsAuditLocked && !c.IsConfirmed {
+		if err := askConfirmation(ctx, "--lock-audit cannot be undone: no credential can then shorten the audit retention", "lock"); err != nil {
+			return err
+		}
+	}
 	if changed != (clustermap.Settings{}) {
 		if _, err := c.administer(ctx, control.AdminRequest{Action: control.ChangeSettings, Settings: changed}); err != nil {
 			return err
@@ -114,5 +122,8 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 	fmt.Printf("Repair delay:  %v\nReclaim time:  %v\nScrub period:  %s\n", current.Settings.RepairDelay, current.Settings.ReclaimTime, scrubPeriod)
 	fmt.Printf("Slide index:   after %v without a change\n", current.Settings.GetSlideIndexDelay())
 	fmt.Printf("Audit log:     %s, kept for %v\n", cmp.Or(current.Settings.Audit, clustermap.AuditAll), current.Settings.GetAuditRetention())
+	if current.Settings.IsAuditLocked {
+		fmt.Println("Audit lock:    locked")
+	}
 	return nil
 }

@@ -152,6 +152,9 @@ func (c *purgeCommand) printNotes(ctx context.Context, connection *client.Client
 	if len(receipt.BoundaryShards) > 0 {
 		fmt.Fprintf(output, "note: a name with this prefix is not erased from the boundaries of the shards %v\n", receipt.BoundaryShards)
 	}
+	if receipt.IsAuditLocked {
+		fmt.Fprintln(output, "note: the audit log is locked, so its records keep the names until they expire")
+	}
 	return hasLiveTile
 }
 

@@ -100,6 +100,10 @@ func (n *Node) expireTiles(bucket string, roundStart time.Duration, states map[r
 		if !isDue {
 			continue
 		}
+		// The leaders would keep the younger tiles, but every round would visit them.
+		if retention := current.Buckets[bucket].Policy.Retention; retention != 0 && now.GetCutoff(retention).Before(cutoff) {
+			cutoff = now.GetCutoff(retention)
+		}
 		target := ruleTarget{bucket, rule.Prefix}
 		if states[target] == nil {
 			states[target] = lifecycle.NewExpirer(n.Agent, func(cutoff time.Time) lifecycle.Deletion {

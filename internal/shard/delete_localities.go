@@ -60,6 +60,10 @@ func (w *tileWriter) deleteBatch(sender caller, request *protocol.DeleteLocaliti
 	if err := w.service.checkPieceDelete(sender, request.Bucket, request.Prefix); err != nil {
 		return nil, err
 	}
+	slice, err := w.planDeleteSlice(sender, request.Bucket, request.ModifiedBefore, holds)
+	if err != nil {
+		return nil, err
+	}
 	precondition.LegalHolds = holds
 	if request.ModifiedBefore == 0 {
 		w.term.Sequencer.FenceLocalities(localities...)
@@ -68,7 +72,6 @@ func (w *tileWriter) deleteBatch(sender caller, request *protocol.DeleteLocaliti
 	if w.term.Sequencer.CountRefusals(precondition) >= maxBatchRefusalCount {
 		maxLocalitySize = 0
 	}
-	slice := newDeleteSlice(request.Bucket, request.ModifiedBefore, holds)
 	response := &protocol.DeleteLocalitiesResponse{}
 	var empty []tile.RoutingKey
 	err = w.term.ReadInRange(sender.keys, func() error {

@@ -50,6 +50,10 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	if err := w.service.checkPieceDelete(sender, request.Bucket, request.Prefix); err != nil {
 		return nil, err
 	}
+	slice, err := w.planDeleteSlice(sender, request.Bucket, request.ModifiedBefore, holds)
+	if err != nil {
+		return nil, err
+	}
 	precondition.LegalHolds = holds
 	scan := newTileScan(request.Bucket, request.Selection)
 	// One of the two prefixes starts with the other.
@@ -59,7 +63,6 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	if request.ModifiedBefore == 0 && (request.From == "" || request.GetStart(request.Bucket) == sender.keys.Start) {
 		w.term.Sequencer.FenceLocalities(scan.base + tile.RoutingKey(request.LocalityPrefix))
 	}
-	slice := newDeleteSlice(request.Bucket, request.ModifiedBefore, holds)
 	var cursor protocol.Cursor
 	var pins writePins
 	defer pins.releaseKeys()

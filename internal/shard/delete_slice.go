@@ -32,6 +32,8 @@ type deleteSlice struct {
 	blocks []*tileindex.LoadedBlock
 	// oldestKeptAt is the least ModifiedAt of the examined tiles that stay.
 	oldestKeptAt int64
+	// deniedBefore, unless 0, is the sender's modifiedBefore, which the retention has lowered.
+	deniedBefore int64
 }
 
 func newDeleteSlice(bucket string, modifiedBefore int64, holds *clustermap.LegalHolds) deleteSlice {
@@ -69,6 +71,9 @@ func (w *tileWriter) collectDeletes(sender caller, scan keyScan, slice *deleteSl
 
 // commitDeletes is submitWrite for slice. An empty slice needs no log entry. response lacks only its count.
 func (w *tileWriter) commitDeletes(slice *deleteSlice, response codec.Encodable, precondition *sequencer.WritePrecondition) (result state.WriteResult, isDuplicate bool, err error) {
+	if err := slice.checkRetention(); err != nil {
+		return state.WriteResult{}, false, err
+	}
 	precondition.Keys = slice.keys
 	for _, block := range slice.blocks {
 		precondition.DeletedBlocks = append(precondition.DeletedBlocks, block.LastKey)

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/transport/protocol"
 )
@@ -22,19 +21,19 @@ const (
 
 // selectsWholeSlide reports whether request deletes every tile of its locality that this shard has from its cursor on.
 func (w *tileWriter) selectsWholeSlide(
-	sender caller, request *protocol.DeletePrefixRequest, holds *clustermap.LegalHolds, locality tile.RoutingKey,
+	sender caller, request *protocol.DeletePrefixRequest, slice *deleteSlice, locality tile.RoutingKey,
 ) (isSelected bool) {
 	if !request.AcceptsAnyCount || !strings.HasPrefix(request.LocalityPrefix, request.Prefix) ||
-		holds.FindOverlap(request.Bucket, request.LocalityPrefix) != nil || !w.jobs.Details.HasIndexedTiles() ||
+		slice.holds.FindOverlap(request.Bucket, request.LocalityPrefix) != nil || !w.jobs.Details.HasIndexedTiles() ||
 		!tileindex.IsSlideKey(locality) {
 		return false
 	}
-	if request.ModifiedBefore == 0 {
+	if slice.modifiedBefore == 0 {
 		return true
 	}
 	err := w.term.Index.ReadSlides(sender.keys, func(slides *tileindex.SlideReader) {
 		slide, _ := slides.GetSlide(locality)
-		isSelected = slide.NewestAt < request.ModifiedBefore
+		isSelected = slide.NewestAt < slice.modifiedBefore
 	})
 	return isSelected && err == nil
 }
@@ -45,7 +44,7 @@ func (w *tileWriter) collectSlide(
 	sender caller, request *protocol.DeletePrefixRequest, slice *deleteSlice, pins *writePins,
 ) (cursor protocol.Cursor, err error) {
 	locality := tile.NewPositionKey(request.Bucket, request.LocalityPrefix, request.LocalityPrefix)
-	if !w.selectsWholeSlide(sender, request, slice.holds, locality) {
+	if !w.selectsWholeSlide(sender, request, slice, locality) {
 		return cursor, nil
 	}
 	whole := tileindex.GetLocalityRange(locality)

@@ -120,7 +120,7 @@ func protectMutations(sender caller, request *protocol.WriteRequest, holds *clus
 		mutation := &request.Mutations[index]
 		// Only a gateway may ask for protection.
 		isRequested := sender.accessKey == "" && mutation.Protection != protocol.ProtectionNone
-		mutation.Protection = protocol.ProtectionNone
+		mutation.Protection, mutation.Retention = protocol.ProtectionNone, nil
 		switch {
 		case isInternal && (sender.accessKey == "" || !tile.IsObjectContent(request.Bucket, mutation.Key)):
 		case holds.Find(request.Bucket, mutation.Key) != nil:
@@ -137,7 +137,7 @@ func newWriteResponse(request *protocol.WriteRequest, result state.WriteResult, 
 	for index, outcome := range result.Outcomes {
 		switch outcome {
 		case protocol.OutcomeLegalHold:
-			response.Denials = append(response.Denials, protocol.NewLegalHoldError(holds.Find(request.Bucket, request.Mutations[index].Key)).Message)
+			response.Denials = append(response.Denials, explainDenial(holds, request.Bucket, request.Mutations[index].Key).Message)
 		case protocol.OutcomeCreateOnly:
 			message := protocol.CreateOnlyMessage
 			if tile.IsInternalBucket(request.Bucket) {
@@ -151,6 +151,15 @@ func newWriteResponse(request *protocol.WriteRequest, result state.WriteResult, 
 		return nil, &protocol.Error{Status: protocol.StatusDenied, Message: response.Denials[0]}
 	}
 	return response, nil
+}
+
+// explainDenial returns the cause of a protocol.OutcomeLegalHold.
+func explainDenial(holds *clustermap.LegalHolds, bucket, key string) *protocol.Error {
+	hold := holds.Find(bucket, key)
+	if retention := holds.GetPolicy(bucket).Retention; hold == nil && retention != 0 {
+		return protocol.NewRetentionError(bucket, retention)
+	}
+	return protocol.NewLegalHoldError(hold)
 }
 
 // checkPrefixDelete returns the holds in force, and an error if one forbids the delete. Nodes delete prefixes only

@@ -40,7 +40,7 @@ func dropFailedPuts(t *leadership.Term, write *state.WriteOperation, preconditio
 		case outcome == protocol.OutcomeUnchanged:
 			// Its outcome depends on its checksums, so it is sealed, and is dead at once.
 		case outcome.IsDenial():
-			*mutation = protocol.Mutation{Kind: protocol.MutationDelete, Key: mutation.Key, Protection: mutation.Protection}
+			*mutation = protocol.Mutation{Kind: protocol.MutationDelete, Key: mutation.Key, Protection: mutation.Protection, Retention: mutation.Retention}
 		case outcome != protocol.OutcomeOK:
 			if mutation.Kind == protocol.MutationPut {
 				*mutation = newFailingPut(mutation.Key, target)

@@ -110,7 +110,7 @@ func (w *tileWriter) runStages(
 	return commit(&state.WriteOperation{ID: request.ID, Bucket: request.Bucket, Mutations: request.Mutations}, write.WritePrecondition)
 }
 
-// admitWrite checks the shard's space and the bucket, and protects the keys that are under a legal hold.
+// admitWrite checks the shard's space and the bucket, and protects the keys that are under a legal hold or a retention.
 func (w *tileWriter) admitWrite(sender caller, request *protocol.WriteRequest, write *ordering.Write) (err error) {
 	for _, key := range write.Keys {
 		w.jobs.Splitter.RecordWrite(key)
@@ -128,6 +128,7 @@ func (w *tileWriter) admitWrite(sender caller, request *protocol.WriteRequest, w
 	}
 	if err == nil {
 		protectMutations(sender, request, write.LegalHolds)
+		err = w.protectYoungTiles(request, write.LegalHolds)
 	}
 	return err
 }

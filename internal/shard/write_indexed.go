@@ -35,7 +35,8 @@ func (p *writePins) releaseKeys() {
 // expandTargets expands the tiles whose details write needs. Unless it is an unconditional one, no block of its keys
 // is added or deleted while it has pins.
 func (w *tileWriter) expandTargets(sender caller, write *ordering.Write, pins *writePins) error {
-	var keys []tile.RoutingKey
+	var keys, datedKeys []tile.RoutingKey
+	var cutoff int64
 	for index := range write.Mutations {
 		mutation := &write.Mutations[index]
 		isConditional := mutation.Condition != protocol.ConditionNone || mutation.Protection != protocol.ProtectionNone
@@ -45,13 +46,28 @@ func (w *tileWriter) expandTargets(sender caller, write *ordering.Write, pins *w
 		}
 		if needsDetails {
 			keys = append(keys, write.Keys[index])
+		} else if mutation.Retention != nil && mutation.Kind == protocol.MutationDelete {
+			datedKeys, cutoff = append(datedKeys, write.Keys[index]), mutation.Retention.Cutoff
 		}
 	}
-	if len(keys) == 0 || tile.IsInternalBucket(write.Bucket) || !w.jobs.Details.HasIndexedTiles() {
+	if len(keys)+len(datedKeys) == 0 || tile.IsInternalBucket(write.Bucket) || !w.jobs.Details.HasIndexedTiles() {
+		return nil
+	}
+	records, err := w.jobs.Details.ReadRecords(datedKeys)
+	if err != nil {
+		return err
+	}
+	for index := range records {
+		// The apply sees only the upper bound of an indexed tile's time.
+		if entry := &records[index].Entry; entry.GetOldestAt() < cutoff && entry.Info.ModifiedAt >= cutoff {
+			keys = append(keys, records[index].Key)
+		}
+	}
+	if len(keys) == 0 {
 		return nil
 	}
 	slices.Sort(keys)
-	_, err := leadership.RunWhileLeading(w.term, func() ([]tileindex.Record, error) {
+	_, err = leadership.RunWhileLeading(w.term, func() ([]tileindex.Record, error) {
 		return w.jobs.Details.Expand(keys, sender.getDetailsAccess())
 	})
 	return err

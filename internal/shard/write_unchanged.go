@@ -14,31 +14,44 @@ import (
 // put is denied if the content is lost, and has protocol.OutcomeUnavailable if it may return.
 func (w *tileWriter) checkUnchangedPuts(request *protocol.WriteRequest, outcomes []protocol.Outcome) []protocol.Outcome {
 	var indexes []int
+	var keys []string
 	for index, outcome := range outcomes[:min(len(outcomes), len(request.Mutations))] {
 		if outcome == protocol.OutcomeUnchanged {
-			indexes = append(indexes, index)
+			indexes, keys = append(indexes, index), append(keys, request.Mutations[index].Key)
 		}
 	}
 	if len(indexes) == 0 {
 		return outcomes
 	}
-	items := make([]protocol.Item, len(indexes))
+	outcomes = slices.Clone(outcomes)
+	for position, readability := range w.checkReadability(request.Bucket, keys) {
+		if index := indexes[position]; readability == protocol.OutcomeLost {
+			outcomes[index] = state.GetDenial(request.Mutations[index].Protection)
+		} else if readability != protocol.OutcomeOK {
+			outcomes[index] = readability
+		}
+	}
+	return outcomes
+}
+
+// checkReadability returns protocol.OutcomeLost, OutcomeUnavailable or OutcomeOK for each key.
+func (w *tileWriter) checkReadability(bucket string, keys []string) []protocol.Outcome {
+	items := make([]protocol.Item, len(keys))
 	indexError := w.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
-		for position, index := range indexes {
-			key := request.Mutations[index].Key
-			items[position] = newItem(key, tileindex.ReadRecord(reader, tile.NewRoutingKey(request.Bucket, key)).Entry)
+		for index, key := range keys {
+			items[index] = newItem(key, tileindex.ReadRecord(reader, tile.NewRoutingKey(bucket, key)).Entry)
 		}
 	})
 	indexError = cmp.Or(indexError, w.jobs.MarkLostItems(items))
-	outcomes = slices.Clone(outcomes)
-	for position, index := range indexes {
-		item := &items[position]
+	outcomes := make([]protocol.Outcome, len(keys))
+	for index := range items {
+		item := &items[index]
 		isLost, err := item.IsLost(), indexError
 		if err == nil && item.Info.GetObjectSize() > item.Info.Size {
-			isLost, err = w.service.Objects.IsObjectLost(request.Bucket, item.Key)
+			isLost, err = w.service.Objects.IsObjectLost(bucket, item.Key)
 		}
 		if isLost {
-			outcomes[index] = state.GetDenial(request.Mutations[index].Protection)
+			outcomes[index] = protocol.OutcomeLost
 		} else if err != nil || item.IsUnavailable() {
 			outcomes[index] = protocol.OutcomeUnavailable
 		}

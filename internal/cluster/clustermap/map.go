@@ -113,6 +113,8 @@ type Settings struct {
 	// The zero values of Audit and AuditRetention are the defaults.
 	Audit          AuditMode     `json:"audit,omitempty"`
 	AuditRetention time.Duration `json:"audit_retention,omitempty"`
+	// IsAuditLocked forbids a shorter AuditRetention, AuditAdmin after AuditAll, and redaction by a purge. It needs Level3.
+	IsAuditLocked bool `json:"is_audit_locked,omitempty"`
 	// Level is the feature level in force; see GetLevel.
 	Level     Level     `json:"level,omitempty"`
 	Rebalance Rebalance `json:"rebalance,omitzero"`

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -60,6 +62,34 @@ func checkLock(current, next clustermap.DeletionPolicy) error {
 		return protocol.NewLockError("the undelete period of %v cannot be shortened", current.UndeletePeriod)
 	case current.Retention != 0 && next.MetadataGraceTime > current.MetadataGraceTime:
 		return protocol.NewLockError("the metadata grace time of %v cannot be extended", current.MetadataGraceTime)
+	}
+	return nil
+}
+
+// checkAuditLock returns an error if the audit log is locked, and next would record or keep less.
+func checkAuditLock(current *state, next clustermap.Settings) error {
+	switch err := current.RequireLevel(clustermap.Level3, "the lock of the audit log"); {
+	case err != nil && next.IsAuditLocked:
+		return newInvalidError("%v", err)
+	case !current.Settings.IsAuditLocked:
+	case next.GetAuditRetention() < current.Settings.GetAuditRetention():
+		return protocol.NewLockError("the audit retention of %v cannot be shortened", current.Settings.GetAuditRetention())
+	case next.Audit == clustermap.AuditAdmin && current.Settings.Audit != clustermap.AuditAdmin:
+		return protocol.NewLockError("the audit log must go on recording the actions on tiles")
+	}
+	return nil
+}
+
+// checkAgingAllowed returns an error if a lock forbids adding unverified time to all ages.
+func checkAgingAllowed(current *state) error {
+	const remedy = "so no time can be added to any age; confirm it without --count-as-age"
+	if current.Settings.IsAuditLocked {
+		return protocol.NewLockError("the audit log is locked, %s", remedy)
+	}
+	for _, name := range slices.Sorted(maps.Keys(current.Buckets)) {
+		if current.Buckets[name].Policy.IsLocked {
+			return protocol.NewLockError("the bucket %q is locked, %s", name, remedy)
+		}
 	}
 	return nil
 }

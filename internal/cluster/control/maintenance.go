@@ -82,6 +82,10 @@ func planSettings(current *state, changed clustermap.Settings) (*delta, error) {
 	if err := validateSettings(*settings); err != nil {
 		return nil, newInvalidError("%v", err)
 	}
+	settings.IsAuditLocked = settings.IsAuditLocked || changed.IsAuditLocked
+	if err := checkAuditLock(current, *settings); err != nil {
+		return nil, err
+	}
 	changes.changesSettings = *settings != current.Settings
 	return changes, nil
 }

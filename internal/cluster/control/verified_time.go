@@ -33,6 +33,9 @@ func (l *leader) confirmTime(request *AdminRequest) error {
 	checkedAt := l.config.Scheduler.Now()
 	getTime := func() time.Time { return now.Add(l.config.Scheduler.Now() - checkedAt) }
 	err = l.commitChange(request.ID, sched.Forever, func(current *state) (*delta, error) {
+		if err := checkAgingAllowed(current); err != nil && request.IsElapsed {
+			return nil, err
+		}
 		changes := current.newDelta()
 		changes.changesSettings = true
 		confirmed = clusterClock.PlanConfirmation(current.VerifiedTime, changes.Version, getTime(), request.IsElapsed)

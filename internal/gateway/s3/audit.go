@@ -144,6 +144,8 @@ func (r *request) recordBucketChange(event audit.Event) {
 		event.Action = audit.ActionSetLifecycle
 	case r.Query.Has("cors"):
 		event.Action = audit.ActionSetCORS
+	case r.Query.Has(objectLockParameter):
+		event.Action = audit.ActionSetBucket
 	case r.operation == nil && len(r.Query) > 0 && r.audit.isAuthenticated:
 		return // The gateway does not implement it.
 	case r.Method == http.MethodDelete:

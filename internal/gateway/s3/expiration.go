@@ -20,6 +20,9 @@ func (r *request) setExpirationHeader(modifiedAt time.Time) {
 	if rule == nil || cachedMap.LegalHolds.Find(r.bucket, r.key) != nil {
 		return
 	}
+	if retainedUntil := modifiedAt.Add(cachedMap.Buckets[r.bucket].Policy.Retention); retainedUntil.After(modifiedAt) && retainedUntil.After(expiresAt) {
+		expiresAt = retainedUntil
+	}
 	r.scratch = fasthttp.AppendHTTPDate(append(r.scratch[:0], `expiry-date="`...), expiresAt)
 	r.scratch = append(r.scratch, `", rule-id="`...)
 	if !r.isSignedByURL() && r.scope.Allows(clustermap.VerbAdmin, r.bucket, r.key) {

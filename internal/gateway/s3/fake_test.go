@@ -258,3 +258,7 @@ func (f *fakeStore) SetBucketCORS(_ context.Context, name, document string) erro
 func (*fakeStore) FindEarlierAttempt(context.Context, string, string, [md5.Size]byte) (time.Time, error) {
 	return time.Time{}, nil
 }
+
+func (f *fakeStore) SetBucketSettings(_ context.Context, name string, _ client.BucketSettings) error {
+	return f.checkBucket(name)
+}

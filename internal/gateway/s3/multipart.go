@@ -313,7 +313,8 @@ func (r *request) findCompletedUpload(requested []completedPart, expected expect
 
 // keepsEqualObject reports whether a completion leaves an equal object with the ID of its own upload.
 func (r *request) keepsEqualObject() bool {
-	return r.scope.IsCreateOnly() || r.server.credentials.maps.GetMap().LegalHolds.Find(r.bucket, r.key) != nil
+	holds := r.server.credentials.maps.GetMap().LegalHolds
+	return r.scope.IsCreateOnly() || holds.Find(r.bucket, r.key) != nil || holds.GetPolicy(r.bucket).Retention != 0
 }
 
 // hasParts reports whether the content of an object is exactly parts.

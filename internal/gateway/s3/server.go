@@ -67,6 +67,7 @@ type Store interface {
 	ListBuckets(ctx context.Context) ([]client.Bucket, error)
 	SetBucketLifecycle(ctx context.Context, name string, rules []client.LifecycleRule) error
 	SetBucketCORS(ctx context.Context, name, document string) error
+	SetBucketSettings(ctx context.Context, name string, settings client.BucketSettings) error
 	GetMaxTileSize() int
 	FindEarlierAttempt(ctx context.Context, bucket, key string, digest [md5.Size]byte) (time.Time, error)
 	PreparePuts(ctx context.Context, bucket string, keys []string)

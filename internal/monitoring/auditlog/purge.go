@@ -71,13 +71,18 @@ type redaction struct {
 }
 
 // Redact removes the names that request selects, and that have no live tile and no hold, from the batches in keys.
+// It leaves a locked log as it is.
 func (w *Writer) Redact(keys tile.Range, request *protocol.PurgeRequest) error {
 	ctx := context.Background()
+	clusterMap, err := w.RefreshMap(ctx)
+	if err != nil || clusterMap.Settings.IsAuditLocked {
+		return err
+	}
 	days, err := listDays(ctx, w.Client)
 	if err != nil {
 		return err
 	}
-	current := &redaction{client: w.Client, request: request, holds: w.GetMap().LegalHolds, isDeadByName: map[string]bool{}}
+	current := &redaction{client: w.Client, request: request, holds: clusterMap.LegalHolds, isDeadByName: map[string]bool{}}
 	for _, day := range days {
 		if start := tile.NewRoutingKey(tile.AuditBucket, day); tile.GetPrefixEnd(start) <= keys.Start || keys.End != "" && keys.End <= start {
 			continue

@@ -59,14 +59,18 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 		}
 		switch mutation.Kind {
 		case protocol.MutationPut:
-			if stored.Trailer.State == tileindex.TrailerComplete && mutation.Info.ModifiedAt != mutation.GetModifiedAt(o.ModifiedAt) {
+			attributes := getNewAttributes(mutation, target)
+			if stored.Trailer.State == tileindex.TrailerComplete && mutation.Info.ModifiedAt != mutation.GetModifiedAt(o.ModifiedAt) ||
+				len(attributes) != len(mutation.Info.Attributes) {
 				markTrailerStale(c, &stored)
 			}
 			mutation.Info.ModifiedAt = mutation.GetModifiedAt(o.ModifiedAt)
-			c.putTile(target, tileindex.Entry{Location: stored, Info: mutation.Info})
+			entry := tileindex.Entry{Location: stored, Info: mutation.Info}
+			entry.Info.Attributes = attributes
+			c.putTile(target, entry)
 			c.update.NoteChange(target, stamp, true)
 		case protocol.MutationSetAttributes:
-			target.Entry.Info.Attributes = tile.ReplaceAttributes(target.Entry.Info.Attributes, mutation.Info.Attributes)
+			target.Entry.Info.Attributes = tile.ReplaceAttributes(target.Entry.Info.Attributes, getNewAttributes(mutation, target))
 			target.Entry.Info.ModifiedAt, target.IsChanged = o.ModifiedAt, true
 			markTrailerStale(c, &target.Entry.Location)
 			c.update.NoteChange(target, stamp, false)

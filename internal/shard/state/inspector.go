@@ -33,14 +33,18 @@ func (i Inspector) findHeldChange(stored *tileindex.Reader, unapplied []replicat
 		if !isWrite {
 			return false
 		}
+		// The write may be from before the retention, and its tiles' age is not known here.
+		hasRetention := i.LegalHolds.GetPolicy(write.Bucket).Retention != 0 && !tile.IsInternalBucket(write.Bucket)
 		if len(write.DeletedBlocks) > 0 {
-			isChanged = i.LegalHolds.FindOverlap(write.DeletedBlocks[0].GetLocality().Split()) != nil
+			isChanged = hasRetention || i.LegalHolds.FindOverlap(write.DeletedBlocks[0].GetLocality().Split()) != nil
 		}
 		for _, mutation := range write.Mutations {
-			if i.LegalHolds.Find(write.Bucket, mutation.Key) != nil {
+			if hasRetention || i.LegalHolds.Find(write.Bucket, mutation.Key) != nil {
 				key := tile.NewRoutingKey(write.Bucket, mutation.Key)
 				isStored := stored.HasKey(key)
-				isChanged = isChanged || mutation.Protection == protocol.ProtectionNone && (isStored || isPut[key])
+				// The retention of an entry may be shorter than the present one, and does not stand for a hold.
+				isProtected := mutation.Protection != protocol.ProtectionNone && mutation.Protection != protocol.ProtectionRetention
+				isChanged = isChanged || !isProtected && (isStored || isPut[key])
 				isPut[key] = isPut[key] || mutation.Kind == protocol.MutationPut
 			}
 		}

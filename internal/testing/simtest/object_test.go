@@ -204,6 +204,7 @@ func runLatestLevelSeeds(t *testing.T, seedCount, stream uint64, runWorkload fun
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			defer reportFailedSeed(t, seed)
 			// A wrong leader clock needs lifecycle rules of its own.
 			faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool { return candidate.name == "wrong leader clock" })
 			options, description := drawOptions(seed, faults, rand.New(rand.NewPCG(seed, stream)))
@@ -213,6 +214,13 @@ func runLatestLevelSeeds(t *testing.T, seedCount, stream uint64, runWorkload fun
 				runWorkload(r, faults)
 			})
 		})
+	}
+}
+
+// reportFailedSeed prints a failed seed at once, for test/mutations/run.
+func reportFailedSeed(t *testing.T, seed uint64) {
+	if t.Failed() {
+		fmt.Printf("seed %d failed\n", seed)
 	}
 }
 

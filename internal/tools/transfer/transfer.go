@@ -54,5 +54,5 @@ func isTileError(err error) bool {
 
 // isKeyProtected reports whether err denies the change of one existing key only.
 func isKeyProtected(err error) bool {
-	return errors.Is(err, client.ErrLegalHold) || errors.Is(err, client.ErrCreateOnly)
+	return errors.Is(err, client.ErrLegalHold) || errors.Is(err, client.ErrRetention) || errors.Is(err, client.ErrCreateOnly)
 }

@@ -29,12 +29,14 @@ type ListLegalHoldsRequest struct {
 // Protection keeps a Mutation from changing an existing tile.
 type Protection uint8
 
-// The protections, which differ only in their outcome.
+// The protections.
 const (
 	ProtectionNone Protection = iota
 	ProtectionCreateOnly
 	// ProtectionLegalHold is set by the leader.
 	ProtectionLegalHold
+	// ProtectionRetention is set by the leader, and needs feature level 3. It protects only as Mutation.Retention says.
+	ProtectionRetention
 )
 
 // The outcomes of a protected mutation whose tile exists. None has an effect.
@@ -42,6 +44,7 @@ const (
 	// OutcomeUnchanged is a put of the content and attributes that the tile has, such as a retry.
 	OutcomeUnchanged Outcome = 32 + iota
 	OutcomeCreateOnly
+	// OutcomeLegalHold is also that of a retention, so that earlier clients know it. Its message tells them apart.
 	OutcomeLegalHold
 )
 

@@ -39,6 +39,8 @@ type PurgeReceipt struct {
 	RemovedNodes []int `json:"removed_nodes,omitempty"`
 	// BoundaryShards is the IDs of the shards whose first boundary has a selected name, which no purge erases.
 	BoundaryShards []int `json:"boundary_shards,omitempty"`
+	// IsAuditLocked means that the purge has removed no name from the audit log.
+	IsAuditLocked bool `json:"is_audit_locked,omitempty"`
 	// IsLogged reports that the audit log has stored the receipt.
 	IsLogged bool `json:"is_logged,omitempty"`
 }

@@ -1,6 +1,50 @@
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"stripeseal/internal/base/wire"
+)
+
+// RetentionCheck is what the leader adds to a Mutation with ProtectionRetention, so that every replica comes to the
+// same outcome. Its times are in Unix milliseconds.
+type RetentionCheck struct {
+	// Cutoff is the least ModifiedAt of a protected tile.
+	Cutoff int64
+	// GraceTime, unless 0, permits an overwrite if the key was first written less than that from CheckedAt.
+	GraceTime, CheckedAt int64
+}
+
+func (c *RetentionCheck) append(buffer []byte) []byte {
+	if buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, c.Cutoff), c.GraceTime); c.GraceTime != 0 {
+		buffer = wire.AppendUvarint(buffer, c.CheckedAt)
+	}
+	return buffer
+}
+
+func readRetentionCheck(reader *wire.Reader) *RetentionCheck {
+	check := &RetentionCheck{Cutoff: int64(reader.Uvarint()), GraceTime: int64(reader.Uvarint())}
+	if check.GraceTime != 0 {
+		check.CheckedAt = int64(reader.Uvarint())
+	}
+	return check
+}
+
+// retentionMessageStart marks a StatusDenied as that of a retention. Earlier clients know no other status for it.
+const retentionMessageStart = "forbidden by the retention"
+
+// NewRetentionError returns the StatusDenied of a delete or an overwrite of a tile that is younger than retention.
+func NewRetentionError(bucket string, retention time.Duration) *Error {
+	return NewError(StatusDenied, "%s: a tile of the bucket %q cannot be deleted or overwritten before it is %v old",
+		retentionMessageStart, bucket, retention)
+}
+
+// IsRetentionMessage reports whether message is that of NewRetentionError.
+func IsRetentionMessage(message string) bool {
+	return strings.HasPrefix(message, retentionMessageStart)
+}
 
 // NewLockError returns the StatusDenied of a request that would weaken a locked setting.
 func NewLockError(format string, arguments ...any) *Error {

@@ -49,6 +49,8 @@ type Mutation struct {
 	Condition   Condition
 	ExpectedMD5 [md5.Size]byte
 	Protection  Protection
+	// Retention is nil without ProtectionRetention.
+	Retention *RetentionCheck
 	// Info is unused by a delete. The leader sets ModifiedAt, unless IsBackdated.
 	Info tile.Info
 	// IsBackdated makes a put keep Info.ModifiedAt, if that is before the time of the write. It needs
@@ -79,6 +81,9 @@ func (m *Mutation) AppendHeader(buffer []byte, previousKey string) []byte {
 	if m.Condition == ConditionMD5 {
 		buffer = append(buffer, m.ExpectedMD5[:]...)
 	}
+	if m.Protection == ProtectionRetention {
+		buffer = m.Retention.append(buffer)
+	}
 	if m.Kind != MutationDelete {
 		buffer = m.Info.Append(buffer)
 	}
@@ -91,11 +96,14 @@ func (m *Mutation) ReadHeader(reader *wire.Reader, previousKey string) {
 	m.Kind, m.Condition, m.Key = MutationKind(flags&0xf&^backdatedFlag), Condition(flags>>4&3), reader.Key(previousKey)
 	m.Protection = Protection(flags >> 6)
 	m.IsBackdated = flags&backdatedFlag != 0
-	if m.Kind > MutationSetAttributes || m.Condition > ConditionMD5 || m.Protection > ProtectionLegalHold || len(m.Key) > tile.MaxStoredKeyLength {
+	if m.Kind > MutationSetAttributes || m.Condition > ConditionMD5 || len(m.Key) > tile.MaxStoredKeyLength {
 		reader.Fail()
 	}
 	if m.Condition == ConditionMD5 {
 		copy(m.ExpectedMD5[:], reader.Raw(md5.Size))
+	}
+	if m.Protection == ProtectionRetention {
+		m.Retention = readRetentionCheck(reader)
 	}
 	if m.Kind != MutationDelete {
 		m.Info = tile.ReadInfo(reader)

@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"cmp"
+	"crypto/md5"
+	"errors"
+	"math"
+	"time"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clock"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/transport/protocol"
+)
+
+// The retention of a bucket is a minimum age for deletes and overwrites. It takes effect as a legal hold does. The leader
+// turns it into a cutoff, and the apply compares that with the tile's time. See journal/decisions/retention.md.
+
+// getRetentionCutoff returns the least ModifiedAt of the tiles that the retention of bucket protects, or 0 if it has
+// none. While the time is not verified, it protects every tile.
+func (w *tileWriter) getRetentionCutoff(holds *clustermap.LegalHolds, bucket string) (int64, error) {
+	retention := holds.GetPolicy(bucket).Retention
+	// The pieces of a large object are protected for as long as it refers to them.
+	if retention == 0 || tile.IsInternalBucket(bucket) {
+		return 0, nil
+	}
+	now, err := w.term.Clock.ReadExpiryTime(w.term.GetStartedAt(), sequencer.AdmissionTimeout)
+	if err == nil {
+		return max(now.GetCutoff(retention).UnixMilli(), 1), nil
+	}
+	if errors.Is(err, clock.ErrExpiryPaused) {
+		return 1, nil
+	}
+	// This redirects the caller if another node leads.
+	if _, err := w.term.ReadClusterTime(); err != nil {
+		return 0, err
+	}
+	return 0, protocol.NewError(protocol.StatusUnavailable, "shard %d has no cluster time: %v", w.term.ID, err)
+}
+
+// protectYoungTiles adds the retention to the mutations that have no stricter protection.
+func (w *tileWriter) protectYoungTiles(request *protocol.WriteRequest, holds *clustermap.LegalHolds) error {
+	cutoff, err := w.getRetentionCutoff(holds, request.Bucket)
+	if cutoff == 0 {
+		return err
+	}
+	now, _ := w.term.Clock.Read()
+	check := &protocol.RetentionCheck{Cutoff: cutoff}
+	graceTime := int64(holds.GetPolicy(request.Bucket).MetadataGraceTime / time.Millisecond)
+	for index := range request.Mutations {
+		mutation := &request.Mutations[index]
+		// An imported time would shorten the tile's retention.
+		mutation.IsBackdated, mutation.Info.ModifiedAt = false, 0
+		if mutation.Protection != protocol.ProtectionNone || w.repairsLostTile(request.Bucket, mutation) {
+			continue
+		}
+		mutation.Protection, mutation.Retention = protocol.ProtectionRetention, check
+		if graceTime > 0 && mutation.Kind != protocol.MutationDelete && tile.IsZarrMetadata(mutation.Key) {
+			mutation.Retention = &protocol.RetentionCheck{Cutoff: cutoff, GraceTime: graceTime, CheckedAt: now.Timestamp.UnixMilli()}
+		}
+	}
+	return nil
+}
+
+// repairsLostTile reports whether mutation puts back the content of a lost tile, on the condition that it has the same MD5.
+// A locked retention could otherwise keep a tile unreadable for years.
+func (w *tileWriter) repairsLostTile(bucket string, mutation *protocol.Mutation) bool {
+	if mutation.Kind != protocol.MutationPut || mutation.Condition != protocol.ConditionMD5 || mutation.ExpectedMD5 != mutation.Info.MD5 {
+		return false
+	}
+	manifest, _ := tile.SplitManifest(mutation.Info.Attributes)
+	states := w.checkReadability(bucket, []string{mutation.Key})
+	return states[0] == protocol.OutcomeLost && (manifest != nil || md5.Sum(mutation.Data) == mutation.Info.MD5)
+}
+
+// planDeleteSlice returns the empty slice of a prefix delete, which selects no tile that the retention protects.
+func (w *tileWriter) planDeleteSlice(sender caller, bucket string, modifiedBefore int64, holds *clustermap.LegalHolds) (deleteSlice, error) {
+	slice := newDeleteSlice(bucket, modifiedBefore, holds)
+	cutoff, err := w.getRetentionCutoff(holds, bucket)
+	if cutoff == 0 || modifiedBefore != 0 && modifiedBefore <= cutoff {
+		return slice, err
+	}
+	slice.modifiedBefore = cutoff
+	// A lifecycle rule only waits for the end of the retention.
+	if sender.accessKey != "" || modifiedBefore == 0 {
+		slice.deniedBefore = cmp.Or(modifiedBefore, math.MaxInt64)
+	}
+	return slice, nil
+}
+
+// checkRetention returns an error if the slice has had to keep a tile that its sender has asked to delete.
+func (s *deleteSlice) checkRetention() error {
+	if s.deniedBefore != 0 && s.oldestKeptAt < s.deniedBefore {
+		return protocol.NewRetentionError(s.bucket, s.holds.GetPolicy(s.bucket).Retention)
+	}
+	return nil
+}

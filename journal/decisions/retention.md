@@ -1,0 +1,28 @@
+# Retention and its lock
+
+## Problem
+
+A stolen credential, or one lifecycle rule, could erase a bucket in seconds. A lock on each object costs too much for 6 KB tiles, so the rule must come from the time that a tile already has.
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How a setting reaches the shards | Inside `LegalHolds`, under its version: the fence, the successor's minimum map, the sequencer's comparison and the wait for a checkpoint exist and are tested. | A second gate would repeat all four. |
+| Who decides | The apply, from a cutoff that the leader logs with each mutation (7 B). | A lookup by the leader needs no format, but costs every put a read, and rests on the fence. A cutoff for each operation saves 7 B a tile in batches, but five callers of `CheckCondition` have only the mutation. |
+| Imported times | Ignored while the bucket has a retention. | A second time in the entry: blocks of a slide index have bounds of one time only, so every expiry would read listing tables. The slide's last change: the shared record of small slides never gets old. |
+| First write of Zarr's metadata | A hidden metadata field, added only by an overwrite in the grace time. | Keeping `ModifiedAt` gives `If-Modified-Since` and sync tools a wrong answer. A new attribute tag makes Go clients of version 2.1 fail the read; they show the field as metadata instead. |
+| A user's prefix delete | Denied at the first slice with a young tile. | Skipping young tiles would report success. |
+| The outcome on the wire | That of a legal hold, with another message. | Version 2.1's client takes a new outcome for an unknown one. |
+| DeleteBucket under a lock | Always refused. | If only an empty one could go, an attacker could replace a new backup bucket by one without a policy. |
+| A purge and a locked audit log | The names stay, and the receipt says so. | Redaction would let an administrator remove the record of who read what. |
+
+A lost tile is the one exception: under a hold the operator releases it, but a lock would keep it unreadable for years. The leader verifies the MD5 of such a put. For a large object it cannot, and trusts the sender.
+
+## Open
+
+- The audit lock does not wait for a checkpoint of the map, so a forced recovery of the control group within minutes of it can undo it.
+- A prefix delete at the boundary of the retention is partial. `delete --dry-run` does not check the retention.
+- A large put over a protected object is refused only at its commit, after its pieces were written.
