@@ -46,7 +46,7 @@ type membershipRequest struct {
 	// JoinerAddress is that of the sender, if it waits to join.
 	JoinerAddress string `json:"joiner_address,omitempty"`
 	// ChecksBootstrapNode makes an empty node fill in BootstrapNodeRefusal.
-	ChecksBootstrapNode bool `json:"checks_founder,omitempty"`
+	ChecksBootstrapNode bool `json:"checks_founder,omitempty"` //nolint:misspell // Version 2.1 sends this name.
 }
 
 type membershipResponse struct {
@@ -61,7 +61,7 @@ type membershipResponse struct {
 	// Contacts is described at NodeProbe. A joining node gets none.
 	Contacts []string `json:"contacts,omitempty"`
 	// BootstrapNodeRefusal is the error of AgentConfig.CheckBootstrapNode, or empty. It is nil unless requested.
-	BootstrapNodeRefusal *string `json:"founder_refusal,omitempty"`
+	BootstrapNodeRefusal *string `json:"founder_refusal,omitempty"` //nolint:misspell // Version 2.1 sends this name.
 }
 
 // Membership is a node's identity in a cluster.
