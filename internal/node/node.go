@@ -57,6 +57,7 @@ type Config struct {
 	WorkMemorySize int64
 	// These are described at shard.Config.
 	PayloadCacheSize, EntryCacheSize, SplitTileCount, SplitLoad int64
+	ChangeLogSize                                               int64
 	HistoryLimits                                               writehistory.Limits
 	SegmentCacheCount                                           int
 	SlideIndex                                                  jobs.SlideIndexOptions

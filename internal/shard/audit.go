@@ -100,6 +100,9 @@ func (s *Service) recordRequest(sender caller, request any, response codec.Encod
 		s.Audit.Add(&event, 1)
 	}
 	isDenied := outcome == audit.OutcomeDenied
+	if filter := findChangeFilter(request); filter != nil {
+		addPrefix(audit.ActionList, filter.Bucket, filter.Prefix)
+	}
 	switch request := request.(type) {
 	case *protocol.WriteRequest:
 		written, _ := response.(*protocol.WriteResponse)

@@ -87,6 +87,7 @@ func (s *Service) addHandlers() {
 	handle(s, rpc.MethodReconcile, getLeader, (*leader).serveReconcile)
 	handle(s, rpc.MethodFindSegments, getLeader, (*leader).findSegments)
 	handle(s, rpc.MethodCheckSearch, getLeader, (*leader).checkSearch)
+	s.addFeedHandlers()
 	s.addRelayHandlers()
 }
 

@@ -7,6 +7,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/catalog"
+	"stripeseal/internal/shard/feed"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
@@ -33,6 +34,7 @@ type leader struct {
 	term      *leadership.Term
 	catalog   *catalog.Registry
 	jobs      *jobs.Set
+	feed      *feed.Feed
 	deletions catalog.DeletionLog
 	reader    *tileReader
 	writer    *tileWriter
@@ -86,6 +88,7 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 	}
 	current.catalog.NoteShrunk(applied.ShrunkLocalities, current.term.Now())
 	current.jobs.FinishApply(&applied)
+	current.feed.FinishApply(applied.Feed)
 	r.service.Objects.NoteRemovals(applied.RemovedManifests)
 	for index, entry := range entries {
 		currentSequencer.Complete(entry.Index, &applied.Commands[index], applied.Results[index])
@@ -110,6 +113,8 @@ func (r *shardReplica) StartLeading(termNumber, _ uint64) {
 	started.jobs = jobs.NewSet(service.jobs, term, started.catalog)
 	started.reader = &tileReader{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
 	started.writer = &tileWriter{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
+	started.feed = feed.Start(term, service.ChangeLogSize)
+	started.writer.slides, started.jobs.Purger.PurgeFeed = started.feed.Slides, started.feed.PurgeNames
 	started.writer.recentDeletes = &r.recentDeletes
 	started.writer.orderer = service.ordering.NewOrderer(term, started.catalog)
 	r.state.RLock()
@@ -123,6 +128,7 @@ func (r *shardReplica) StartLeading(termNumber, _ uint64) {
 func (r *shardReplica) StopLeading() {
 	if previous := r.leader.Swap(nil); previous != nil {
 		previous.term.Stop()
+		previous.feed.Stop()
 		previous.reader.waiting.failAll()
 		r.state.GetHistory().ReleaseIndexes()
 		r.state.GetSegments().ReleasePlacements()

@@ -79,6 +79,8 @@ type Config struct {
 	HistoryLimits  writehistory.Limits
 	// SegmentCacheCount, unless 0, is that of each state.Machine.
 	SegmentCacheCount int
+	// ChangeLogSize limits the change log, in bytes. The default is feed.DefaultLogSize.
+	ChangeLogSize int64
 
 	// Splits is nil if shards never split.
 	Splits jobs.SplitRegistry

@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/feed"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/ordering"
@@ -30,6 +31,7 @@ type tileWriter struct {
 	term    *leadership.Term
 	catalog *catalog.Registry
 	jobs    *jobs.Set
+	slides  feed.Slides
 	uploads uploadLocks
 	holds   holdGate
 	// recentDeletes is that of the replica.
@@ -63,6 +65,9 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 	result, err := w.runStages(sender, request, &write, &pins, maxBytes, commit)
 	result, err = w.orderer.Finish(&write, result, err)
 	w.paceDeletes(result.DeletedCount)
+	if err == nil {
+		err = w.completeSlides(request, &result)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -83,6 +83,7 @@ func listAccessRules(t *testing.T) []accessRule {
 		{"POST /tiles?issue-ticket=" + strings.Repeat("0", callIDLength), "", `["study-10/k"]`, writers + " delete", nameScope, false},
 		{"POST /tiles?compare", "", `["study-10/k", "0"]`, writers, nameScope, false},
 		{"POST /tiles?fence-prefix=study-10/", "", "", writers + " delete", nameScope, false},
+		{"GET /tiles?changes", "&prefix=study-10/", "", "list", nameScope, false},
 		{"GET /tiles?location", "", "", anyVerb, otherNameScope, false},
 		{"GET /tiles?versioning", "", "", anyVerb, otherNameScope, false},
 		{"GET /tiles?object-lock", "", "", anyVerb, otherNameScope, false},

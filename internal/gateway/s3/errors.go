@@ -56,6 +56,7 @@ var errorMappings = []struct {
 	{client.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
 	{client.ErrRefused, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{client.ErrNotFound, http.StatusNotFound, "NoSuchKey"},
+	{client.ErrCursorExpired, http.StatusGone, "CursorExpired"},
 	{client.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
 	{client.ErrPartTooSmall, http.StatusBadRequest, "EntityTooSmall"},
 	{client.ErrPartLost, http.StatusBadRequest, "InvalidPart"},

@@ -63,6 +63,7 @@ var operations = []operation{
 	{tileResource, http.MethodHead, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil},
 	{tileResource, http.MethodDelete, "", ticketParameters, clustermap.VerbDelete, nil, (*request).deleteTile},
 
+	{bucketResource, http.MethodGet, changesParameter, changesParameters, "", nil, (*request).readChanges},
 	{bucketResource, http.MethodGet, "location", nil, "", nil, (*request).getLocation},
 	{bucketResource, http.MethodGet, "versioning", nil, "", nil, (*request).getVersioning},
 	{bucketResource, http.MethodGet, "lifecycle", nil, clustermap.VerbAdmin, nil, (*request).getLifecycle},

@@ -61,6 +61,7 @@ type Store interface {
 	DeleteIf(ctx context.Context, bucket, key string, condition client.Condition) error
 	SetAttributes(ctx context.Context, bucket, key string, attributes client.Attributes, condition client.Condition) (client.Info, error)
 	List(ctx context.Context, bucket string, options client.ListOptions) (client.ListPage, error)
+	ReadChanges(ctx context.Context, bucket string, options client.ChangeOptions) (client.ChangePage, error)
 	CreateBucket(ctx context.Context, name string) error
 	DeleteBucket(ctx context.Context, name string) error
 	GetBucket(ctx context.Context, name string) (client.Bucket, error)

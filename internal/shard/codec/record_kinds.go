@@ -30,6 +30,12 @@ const (
 	BlockBodyRecordKind      = 0xd9 // last routing key: the keys, locations and sizes of that block
 	StaleTrailerRecordKind   = 0xda // segment ID: nothing; the segment has had a tileindex.TrailerStale
 	HistoryRecordKind        = 0xc8 // log, generation, offset: a part of the writehistory.History
+
+	// The change feed, at feature level 3.
+	OutboxRecordKind          = 0xe0 // log index: the keys that the entry has changed
+	ChangeLogHeaderRecordKind = 0xe1 // 0: changelog.Extent
+	PublisherRecordKind       = 0xe2 // shard ID: the term and the number of its last publication
+	ChangeLogRecordKind       = 0xe3 // offset: changelog.Record
 )
 
 // RecordVersion1 is the first version of every kind of record. A record's value starts with its version. To change
@@ -64,6 +70,11 @@ var recordFormats = [256]struct {
 	BlockBodyRecordKind:      {"block body of a slide index", RecordVersion1},
 	StaleTrailerRecordKind:   {"stale trailer record", RecordVersion1},
 	HistoryRecordKind:        {"history record", RecordVersion1},
+
+	OutboxRecordKind:          {"outbox record", RecordVersion1},
+	ChangeLogHeaderRecordKind: {"change log header", RecordVersion1},
+	PublisherRecordKind:       {"publisher record", RecordVersion1},
+	ChangeLogRecordKind:       {"change log record", RecordVersion1},
 }
 
 // GetRecordVersion returns the version of a value that DecodeRecord has accepted.

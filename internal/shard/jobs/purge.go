@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
@@ -31,6 +32,9 @@ const (
 // Purger runs the purges of one term. A new leader starts a purge again when its sender asks.
 type Purger struct {
 	*environment
+	// PurgeFeed removes purged names from the records of the change feed. It is set before the first purge.
+	PurgeFeed func(bucket string, prefixes tile.PrefixSet) error
+
 	reclaimer    *Reclaimer
 	checkpointer *Checkpointer
 	sealer       *Sealer
@@ -118,6 +122,9 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pend
 	}
 	if err := p.purgeSlideRecords(target); err != nil {
 		return nil, fmt.Errorf("purge the slide records: %w", err)
+	}
+	if err := p.PurgeFeed(target.buckets[0], target.prefixes); err != nil {
+		return nil, fmt.Errorf("purge the change feed: %w", err)
 	}
 	deadParts, err := p.checkpointer.purgeCheckpoint(target)
 	if err == nil {

@@ -128,7 +128,7 @@ func (m *slideMaintainer) planSweep(retention time.Duration) (*tileindex.SlideMa
 		for slide := range slides.VisitIdleSlides(now.GetCutoff(retention).UnixMilli()) {
 			if len(work.Forgotten) == tileindex.MaxMaintainedSlideCount {
 				return
-			} else if slide.TileCount == 0 {
+			} else if slides.IsTombstone(slide) && !m.isInShardBound(slide.Locality) {
 				work.Forgotten = append(work.Forgotten, slide.Locality)
 			}
 		}
@@ -170,5 +170,13 @@ func (m *slideMaintainer) planPartitionStep() (work *tileindex.SlideMaintenance,
 
 // purgeSlideRecords removes the dead names of target from the slide records.
 func (e *environment) purgeSlideRecords(target purgeTarget) error {
-	return e.term.Index.PurgeSlides(target.hasName, e.commitSlideWork)
+	isPurged := func(name tile.RoutingKey) bool { return target.hasName(name) && !e.isInShardBound(name) }
+	return e.term.Index.PurgeSlides(isPurged, e.commitSlideWork)
+}
+
+// isInShardBound reports whether a bound of the shard's range starts with name. A slide of that name spans shards, and is
+// complete only while each of them has its record, even one without tiles.
+func (e *environment) isInShardBound(name tile.RoutingKey) bool {
+	keys, named := e.state.GetRange(), tileindex.GetLocalityRange(name)
+	return named.Contains(keys.Start) || named.Contains(keys.End)
 }

@@ -313,6 +313,12 @@ func (s *splitCopy) handOff() error {
 		return err
 	}
 	err := s.visitChildren(func(child *childCopy) (err error) {
+		if err := s.term.Index.ExportSpanningSlides(child.target.Keys, child.sendExport); err != nil {
+			return err
+		}
+		if err := child.waitForImport(); err != nil {
+			return err
+		}
 		if err := child.copyHistory(true); err != nil {
 			return err
 		}

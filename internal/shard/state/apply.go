@@ -41,6 +41,7 @@ type Applied struct {
 	LayoutChanges      []LayoutChange
 	// HasDeadSegment reports that a segment has lost its last tile.
 	HasDeadSegment bool
+	Feed           FeedEffects
 }
 
 // applyContext is the bookkeeping of one call to Apply.
@@ -102,6 +103,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 
 	results := make([][]WriteResult, len(entries))
 	batch = m.checkpoints.beginBatch(batch, entries[0].Index, entries[len(entries)-1].Index)
+	m.feed.outbox.BeginApply(batch)
 	c := applyContext{Machine: m, update: update, batch: batch, now: m.scheduler.Now(), applied: Applied{Commands: commands, Results: results, Records: records}}
 	m.mutex.Lock()
 	c.startPosition = m.totals.position
@@ -128,11 +130,13 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 	if c.applied.Slides, err = update.Write(batch); err != nil {
 		return Applied{}, err
 	}
+	m.feed.prepareCommit()
 	m.logChangedKeys()
 	if err := update.Commit(batch); err != nil {
 		return Applied{}, err
 	}
 	m.checkpoints.committedIndex.Store(m.checkpoints.lastIndex)
+	c.applied.Feed = m.feed.finishApply()
 	c.removeDeadPayloads()
 	return c.applied, nil
 }

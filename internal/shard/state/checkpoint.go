@@ -94,6 +94,8 @@ func IsCheckpointed(key []byte) bool {
 	case codec.PayloadRecordKind, codec.PayloadUsageRecordKind, codec.ResultRecordKind, codec.HistoryRecordKind,
 		codec.BucketUsageRecordKind, codec.SegmentSummaryRecordKind, codec.CheckpointRecordKind:
 		return false
+	case codec.OutboxRecordKind, codec.ChangeLogHeaderRecordKind, codec.PublisherRecordKind, codec.ChangeLogRecordKind:
+		return false // A forced recovery ends all cursors.
 	case codec.SegmentRecordKind, codec.SegmentUsageRecordKind:
 		return !checkpoint.IsPart(chunkstore.ReadSegmentID(wire.NewReader(key[1:])))
 	}
@@ -139,7 +141,7 @@ func (c *applyContext) noteOperation(applied Operation) {
 		}
 	case *CatalogOperation, *RemoveSegmentsOperation, *ReplaceChunksOperation, *MoveChunksOperation, *MapVersionOperation, *PrefixDeleteOperation, *CheckpointOperation:
 	case *ExpireHistoryOperation:
-	case *SlideOperation:
+	case *SlideOperation, *FeedOperation:
 	default:
 		isUrgent = true
 	}

@@ -32,7 +32,7 @@ func TestReplayInOneBatchLeavesNoChangeAfterTheCheckpoint(t *testing.T) {
 }
 
 func TestRecordsOfUnknownKindsAreCheckpointedAndRestored(t *testing.T) {
-	key, value := []byte("\xe0suffix"), []byte("\x07a later version")
+	key, value := []byte("\xf8suffix"), []byte("\x07a later version")
 	var part []byte
 	writer := checkpoint.NewWriter(checkpoint.PartID{}, 1<<20, nil, func(_ checkpoint.PartID, content []byte, _ bool) error {
 		part = content

@@ -55,6 +55,10 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 				result.Outcomes = make([]protocol.Outcome, len(o.Mutations))
 			}
 			result.Outcomes[index] = outcome
+			// A credential that may not overwrite the marker can still complete its slide again.
+			if _, isMarker := tileindex.GetCompletedSlide(target.Key); isMarker && outcome == protocol.OutcomeUnchanged {
+				c.update.NoteChange(target, stamp, true)
+			}
 			continue
 		}
 		switch mutation.Kind {

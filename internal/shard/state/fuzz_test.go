@@ -50,6 +50,7 @@ func listSampleOperations() []Operation {
 		},
 		// This export has no slide and no record.
 		&ImportOperation{Export: tileindex.ReadExport(wire.NewReader([]byte{1, 0, 2, 9, 0, 0, 0}), true)},
+		&FeedOperation{PublishedIndex: 7},
 		&SlideOperation{Work: tileindex.SlideMaintenance{
 			Time: 1, MigratedCount: 2, Forgotten: []tile.RoutingKey{key.GetLocality()},
 			Steps: []tileindex.PartitionStep{{Action: tileindex.ShrinkPartition, Locality: key.GetLocality(), Start: key, Count: 3}},

@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/replication"
+	"stripeseal/internal/shard/changelog"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/tileindex"
@@ -168,6 +169,7 @@ type Machine struct {
 	checkpoints     checkpointState
 	usage           usageTable
 	slides          *tileindex.SlideTable
+	feed            feedState
 	// urgentKeys is described in urgent_tiles.go.
 	urgentKeys map[tile.RoutingKey]struct{}
 }
@@ -177,6 +179,7 @@ func NewMachine(scheduler sched.Scheduler, store kv.Store, shard clustermap.Shar
 	return &Machine{
 		scheduler: scheduler, store: store, id: shard.ID, initialRangeState: RangeState{Keys: shard.Range},
 		SegmentCacheCount: DefaultSegmentCacheCount, segments: newSegmentTable(segmentStore{store, shard.ID}, 0, 0),
+		feed: feedState{outbox: changelog.NewOutbox(store, shard.ID), log: changelog.NewLog(store, shard.ID)},
 	}
 }
 
@@ -226,7 +229,7 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 		m.totals.StagedCount += payload.LiveCount
 		m.totals.PinnedBytes += payload.Ref.Size
 	}
-	return refs, errors.Join(m.loadCheckpoints(appliedIndex), m.pruneLoadedUrgentKeys())
+	return refs, errors.Join(m.loadCheckpoints(appliedIndex), m.loadFeed(appliedIndex), m.pruneLoadedUrgentKeys())
 }
 
 // loadRecord relies on the key order: a usage record follows the record that it describes.

@@ -44,6 +44,7 @@ const (
 	expireHistoryKind    = 105
 	slideDeleteKind      = 104
 	inheritHistoryKind   = 82
+	feedKind             = 95
 )
 
 // ReadOperation reads what Operation.Append wrote.
@@ -81,6 +82,8 @@ func ReadOperation(reader *wire.Reader) Operation {
 		return readImportOperation(reader, kind)
 	case slideKind:
 		return readSlideOperation(reader)
+	case feedKind:
+		return readFeedOperation(reader)
 	case prefixDeleteKind:
 		return &PrefixDeleteOperation{Key: tile.RoutingKey(reader.Text())}
 	case checkpointKind:

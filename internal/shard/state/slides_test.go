@@ -339,28 +339,17 @@ func TestPurgeLeavesNoNameInSlideRecords(t *testing.T) {
 	}
 }
 
-func TestSlidesAreListedByChangeAndIdleTime(t *testing.T) {
+func TestSlidesAreListedByIdleTime(t *testing.T) {
 	s, keys := newSlideShard(t, 1, level3CommandVersion), listKeys("slide-%d/_SUCCESS", 12)
 	s.putKeys(keys...)
 	idleSince := s.now + 1
 	s.deleteKeys(keys[7])
 	s.write(slideBucket, protocol.Mutation{Key: keys[2], IsBackdated: true, Info: tile.Info{ModifiedAt: 1}})
-	var names []string
 	s.readSlides(func(slides *tileindex.SlideReader) {
-		for page := slides.ListChangedSlides(tileindex.ChangeCursor{}, 3); len(page) > 0; {
-			for _, slide := range page {
-				_, scope := slide.GetScope()
-				names = append(names, string(scope)+tileindex.CompletionMarker)
-			}
-			page = slides.ListChangedSlides(page[len(page)-1].GetCursor(), 3)
-		}
 		if idle := slices.Collect(slides.VisitIdleSlides(idleSince)); len(idle) != len(keys)-2 {
 			t.Errorf("%d slides are idle, expected %d", len(idle), len(keys)-2)
 		}
 	})
-	if len(names) != len(keys) || names[10] != keys[7] || names[11] != keys[2] {
-		t.Errorf("the order of changes is %v, expected all slides, and last %s and %s", names, keys[7], keys[2])
-	}
 }
 
 func TestGoldenSlideRecords(t *testing.T) {

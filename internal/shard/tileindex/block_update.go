@@ -155,6 +155,9 @@ func (t *SlideTable) removeBlock(block *LoadedBlock, stamp Stamp) {
 		}
 		start = keys.End
 	}
+	if stamp != (Stamp{}) {
+		t.finishBlockDelete(slide, block, stamp)
+	}
 }
 
 // isRemoved reports whether the running update has removed the block of a stored entry by now.

@@ -109,9 +109,11 @@ type Slide struct {
 	Locality tile.RoutingKey
 	TileTotals
 	History
-	// Completion is the last put of the CompletionMarker, or zero. After a split, only the shard that has the
-	// marker's key learns of a new one.
+	// Completion is the last put of the CompletionMarker, or zero. In a shard without the marker's key, it has the
+	// position of the last change before that put; see PartCompletion.
 	Completion Stamp
+	// HasNestedSlides is false if no nested slide of the locality has a record.
+	HasNestedSlides bool
 	// Partitions divides a large slide into at least two key ranges. It is empty for any other slide.
 	Partitions []Partition
 

@@ -51,15 +51,15 @@ func (t *SlideTable) applyEvent(event *slideEvent) {
 		t.replaceTile(cmp.Or(slide, t.ungrouped), key, TileTotals{}, TileTotals{}, history)
 		return
 	}
+	wasComplete := slide != nil && slide.IsComplete()
 	t.replaceTile(cmp.Or(slide, t.ungrouped), key, before, event.after, history)
 	isMarker := isCompletionMarker(key, locality)
 	if slide == nil && event.isPut && (before.TileCount == 0 || isMarker) {
 		slide = t.considerLocality(key, locality, event.stamp.Position)
 	}
-	if isMarker && event.isPut {
-		slide.Completion = event.stamp
-	} else if isMarker && slide != nil && history.LastDelete != (Position{}) {
-		slide.Completion = Stamp{}
+	if event.stamp != (Stamp{}) {
+		t.finishChange(slide, locality, event, wasComplete)
+		t.changeNestedSlides(slide, locality, event)
 	}
 }
 

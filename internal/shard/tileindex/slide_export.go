@@ -29,17 +29,50 @@ func (r *SlideReader) beginExport() *exportedSlides {
 func (x Index) addSlides(exported *Export) error {
 	return ignoreUnknownSlides(x.ReadSlides(AllKeys, func(reader *SlideReader) {
 		exported.slides = reader.beginExport()
-		var previous tile.RoutingKey
+		// records has nil for a directory without one.
+		records := map[tile.RoutingKey]*Slide{}
+		addRecord := func(directory tile.RoutingKey) *Slide {
+			slide, isRead := records[directory]
+			if !isRead {
+				if slide = reader.store.findSlide(directory); slide != nil {
+					exported.slides.slides = append(exported.slides.slides, slide)
+				}
+				records[directory] = slide
+			}
+			return slide
+		}
 		for _, record := range exported.Records {
-			if !IsSlideKey(record.Key) || record.Key.GetLocality() == previous {
+			key := record.Key
+			if !IsSlideKey(key) {
 				continue
 			}
-			previous = record.Key.GetLocality()
-			if slide := reader.store.findSlide(previous); slide != nil {
-				exported.slides.slides = append(exported.slides.slides, slide)
+			if parent := addRecord(key.GetLocality()); parent != nil && parent.HasNestedSlides {
+				for directory := range visitDirectories(key, parent.Locality) {
+					addRecord(directory)
+				}
 			}
 		}
 	}))
+}
+
+// ExportSpanningSlides calls send with the records of the slides that span a bound of keys, if there are any. A change
+// of their other keys may have completed them, or have ended their completion.
+func (x Index) ExportSpanningSlides(keys tile.Range, send func(Export) error) error {
+	var exported *exportedSlides
+	err := x.ReadSlides(keys, func(reader *SlideReader) {
+		exported = reader.beginExport()
+		for _, bound := range [...]tile.RoutingKey{keys.Start, keys.End} {
+			for directory := range visitDirectories(bound, bound.GetHashPrefix()) {
+				if slide := reader.store.findSlide(directory); slide != nil && directory != keys.End {
+					exported.slides = append(exported.slides, slide)
+				}
+			}
+		}
+	})
+	if err != nil || len(exported.slides) == 1 {
+		return ignoreUnknownSlides(err)
+	}
+	return send(Export{slides: exported})
 }
 
 // ExportTombstones calls send with exports of the records in keys that no entry leads to.
@@ -118,10 +151,7 @@ func (u *Update) DropSlides(dropped *Export, keys tile.Range) {
 }
 
 func (t *SlideTable) importSlide(source *Slide) {
-	slide := t.findSlide(source.Locality)
-	if slide == nil {
-		slide = t.promoteLocality(source.Locality, t.listTiles(source.Locality))
-	}
+	slide := t.ensureRecord(source.Locality)
 	if slide.TileCount == 0 && len(slide.Partitions) == 0 {
 		for _, partition := range source.Partitions {
 			slide.Partitions = append(slide.Partitions, Partition{Start: partition.Start, isChanged: true})

@@ -17,8 +17,9 @@ type SlideMaintenance struct {
 	// MigratedCount is the number of tiles by which the migration advances.
 	MigratedCount int `cbor:"2,keyasint,omitempty"`
 	// Forgotten is the localities whose tombstones are removed.
-	Forgotten []tile.RoutingKey `cbor:"3,keyasint,omitempty"`
-	Steps     []PartitionStep   `cbor:"4,keyasint,omitempty"`
+	Forgotten  []tile.RoutingKey `cbor:"3,keyasint,omitempty"`
+	Steps      []PartitionStep   `cbor:"4,keyasint,omitempty"`
+	Completion *PartCompletion   `cbor:"9,keyasint,omitempty"`
 }
 
 // MaintainSlides applies work, which is at position.
@@ -32,6 +33,9 @@ func (u *Update) MaintainSlides(work *SlideMaintenance, position Position) {
 		}
 		for _, step := range work.Steps {
 			t.applyPartitionStep(step)
+		}
+		if work.Completion != nil {
+			t.completePart(work.Completion, position)
 		}
 	})
 }
@@ -101,7 +105,7 @@ func (t *SlideTable) migrateTile(found countedTile, stamp Stamp) {
 // forgetSlide removes a tombstone. The ungrouped tiles take over its history, so that stays an upper bound.
 func (t *SlideTable) forgetSlide(locality tile.RoutingKey) {
 	slide := t.findSlide(locality)
-	if slide == nil || slide == t.ungrouped || slide.TileCount > 0 {
+	if slide == nil || slide == t.ungrouped || slide.TileCount > 0 || t.hasNestedTiles(slide) {
 		return
 	}
 	t.header.ForgottenThrough.raiseTo(slide.LastChange)

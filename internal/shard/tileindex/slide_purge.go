@@ -42,7 +42,7 @@ func (x Index) planSlidePurge(
 		}
 		planSlide := func(slide *Slide) bool {
 			last = slide.Locality
-			if slide.TileCount == 0 && matches(slide.Locality) {
+			if matches(slide.Locality) && reader.IsTombstone(slide) {
 				work.Forgotten = append(work.Forgotten, slide.Locality)
 				return !isFull()
 			}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"iter"
-	"slices"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/codec"
@@ -102,38 +101,4 @@ func (r *SlideReader) VisitIdleSlides(idleSince int64) iter.Seq[*Slide] {
 	return func(yield func(*Slide) bool) {
 		r.VisitSlides(func(slide *Slide) bool { return slide.ChangedAt >= idleSince || yield(slide) })
 	}
-}
-
-// ChangeCursor is a point in the order of last changes. One operation may change many slides.
-type ChangeCursor struct {
-	Position Position
-	Locality tile.RoutingKey
-}
-
-// GetCursor returns the cursor from which ListChangedSlides continues after the slide.
-func (s *Slide) GetCursor() ChangeCursor {
-	return ChangeCursor{Position: s.LastChange, Locality: s.Locality}
-}
-
-func (c ChangeCursor) compare(other ChangeCursor) int {
-	return cmp.Or(c.Position.Compare(other.Position), cmp.Compare(c.Locality, other.Locality))
-}
-
-// ListChangedSlides returns the first limit of VisitSlides after cursor, in the order of their last changes. It
-// reads all records of the range, and holds twice limit.
-func (r *SlideReader) ListChangedSlides(cursor ChangeCursor, limit int) (changed []*Slide) {
-	keepFirst := func() {
-		slices.SortFunc(changed, func(a, b *Slide) int { return a.GetCursor().compare(b.GetCursor()) })
-		changed = changed[:min(limit, len(changed))]
-	}
-	for slide := range r.VisitSlides {
-		if slide.GetCursor().compare(cursor) > 0 {
-			changed = append(changed, slide)
-		}
-		if len(changed)/2 >= limit {
-			keepFirst()
-		}
-	}
-	keepFirst()
-	return changed
 }

@@ -96,16 +96,25 @@ func readSummary(reader *wire.Reader) (totals TileTotals, history History) {
 	return totals, history
 }
 
+// nestedSlidesFlag is the bit of Slide.HasNestedSlides in the stored count of partitions.
+const nestedSlidesFlag = 1 << 30
+
 // appendFields appends all but the locality and the contents of the partitions.
 func (s *Slide) appendFields(buffer []byte) []byte {
 	buffer = s.Completion.Position.Append(appendSummary(buffer, &s.TileTotals, &s.History))
-	return wire.AppendUvarint(wire.AppendUvarint(buffer, s.Completion.Time), len(s.Partitions))
+	countAndFlags := len(s.Partitions)
+	if s.HasNestedSlides {
+		countAndFlags |= nestedSlidesFlag
+	}
+	return wire.AppendUvarint(wire.AppendUvarint(buffer, s.Completion.Time), countAndFlags)
 }
 
 func (s *Slide) readFields(reader *wire.Reader) (partitionCount int) {
 	s.TileTotals, s.History = readSummary(reader)
 	s.Completion = Stamp{Position: ReadPosition(reader), Time: int64(reader.Uvarint())}
-	return int(reader.Uvarint())
+	countAndFlags := int(reader.Uvarint())
+	s.HasNestedSlides = countAndFlags&nestedSlidesFlag != 0
+	return countAndFlags &^ nestedSlidesFlag
 }
 
 func getSlideKey(id clustermap.ShardID, locality tile.RoutingKey) []byte {

@@ -19,6 +19,9 @@ const maxCachedSlideCount = 512
 // SlideTable is the only writer of a replica's slide records. It works only for an Update, and follows the
 // operations one by one, so the records do not depend on how a replica groups its log entries.
 type SlideTable struct {
+	// OnChange, unless nil, is called for each change, in log order.
+	OnChange func(Change)
+
 	index     Index
 	header    slideHeader
 	ungrouped *Slide

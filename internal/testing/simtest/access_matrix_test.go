@@ -55,7 +55,13 @@ func listMethodRules() []methodRule {
 	const bucket, prefix, key = "slides", "study-10/", "study-10/k"
 	put := &protocol.WriteRequest{Bucket: bucket, Mutations: []protocol.Mutation{{Kind: protocol.MutationPut, Key: key}}}
 	read, selection := &protocol.ReadRequest{Bucket: bucket, Keys: []string{key}}, protocol.Selection{LocalityPrefix: prefix, Prefix: prefix}
+	var changes protocol.CBORMessage[protocol.ReadChangesRequest]
+	var slides protocol.CBORMessage[protocol.DescribeSlidesRequest]
+	changes.Value.Filter = protocol.ChangeFilter{Bucket: bucket, Prefix: prefix}
+	slides.Value.Filter = changes.Value.Filter
 	return []methodRule{
+		{rpc.MethodReadChanges, &changes, "list", nameScope},
+		{rpc.MethodDescribeSlides, &slides, "list", nameScope},
 		{rpc.MethodPing, nil, anyVerb, anyScope},
 		{rpc.MethodGetMap, nil, anyVerb, anyScope},
 		{rpc.MethodWrite, put, "write create", nameScope},

@@ -10,6 +10,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
+	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/kv"
 	"stripeseal/internal/testing/simcluster"
@@ -60,6 +61,10 @@ type countingIterator struct {
 
 func (s countingStore) NewIterator(span kv.Span) (kv.Iterator, error) {
 	iterator, err := s.Store.NewIterator(span)
+	// A leader reads each record of its outbox once, which is no lookup of an entry.
+	if len(span.Start) >= codec.RecordKeyPrefixLength && span.Start[codec.RecordKeyPrefixLength-1] == codec.OutboxRecordKind {
+		return iterator, err
+	}
 	return countingIterator{iterator, s.visitCount}, err
 }
 

@@ -45,6 +45,7 @@ var expectedEvents = []string{
 	"swapped two addresses", "cancelled a drain after a split", "demoted a node: slow",
 	"wrote chunks for index", "copied blocks of a slide index", "deleting blocks of a slide index", "moved the pages of a listing table",
 	"abandoned signed write", "resent write", "ticketed write", directoryDeleteAPI,
+	expiredCursorEvent, spanningCompletionEvent,
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }
 
@@ -89,6 +90,7 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 	options.Configure = func(config *node.Config) {
 		assignRack(config, limits.rackSize)
 		config.HistoryLimits, config.SlideIndex = historyLimits, slideIndex
+		config.ChangeLogSize = getChangeLogSize(seed)
 		config.JournalCapacity, config.JournalExtentSize, config.TruncationLogSize = limits.journalCapacity, limits.extentSize, limits.truncationLogSize
 		config.PayloadCacheSize, config.CacheSize, config.SplitTileCount = limits.payloadCacheSize, limits.cacheSize, limits.splitTileCount
 		config.SplitLoad, config.SnapshotChunkSize, config.ScrubPeriod = limits.splitLoad, limits.snapshotChunkSize, limits.scrubPeriod
@@ -113,6 +115,7 @@ func runSeed(t *testing.T, seed uint64) *trial {
 		load := r.startWorkload()
 		load.startS3Callers()
 		scanner := load.startScanner()
+		feed := load.startFeedWorkload(seed)
 		load.startRefusalCheck()
 		load.startRedundancyCheck()
 		if options.Settings.Level < clustermap.LatestLevel {
@@ -124,6 +127,7 @@ func runSeed(t *testing.T, seed uint64) *trial {
 		}
 		load.stop()
 		r.Sleep(max(maxMessageDelay, r.lastDeliveryAt-r.World.Now()))
+		feed.verifyFeed()
 		scanner.verifyCompletions()
 		if seed%4 == 1 {
 			r.verifyCheckpoints()

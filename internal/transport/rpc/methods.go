@@ -24,6 +24,9 @@ const (
 	// applied every write that it will ever accept under the holds from before MapVersion.
 	MethodFenceLegalHolds = 141 | Public
 	MethodFencePrefix     = 200 | Public // FencePrefixRequest -> nothing
+
+	MethodReadChanges    = 210 | Public // ReadChangesRequest -> ReadChangesResponse
+	MethodDescribeSlides = 211 | Public // DescribeSlidesRequest -> DescribeSlidesResponse
 )
 
 // Calls of clients about the cluster map: 16 to 31. They are JSON. Any node forwards them to the control group.
@@ -126,6 +129,12 @@ const (
 	MethodReadHistory        = Method(160) // served by any replica
 
 	MethodGetReferencedDigest = Method(290)
+
+	// The change feed. The messages are in package feed.
+	MethodAppendChanges     = Method(280)
+	MethodFlushChanges      = Method(281)
+	MethodDescribeSlidePart = Method(282)
+	MethodCompleteSlidePart = Method(283)
 )
 
 // Packages recovery and checkpoint: 170 to 199. They are JSON, except MethodReadUnlocatedChunk.

@@ -1,0 +1,72 @@
+package s3
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/gateway/sigv4"
+	"stripeseal/internal/transport/protocol"
+)
+
+const (
+	changesParameter = "changes"
+	// maxChangeWait is below the idle timeout of common proxies. A longer wait is shortened to it.
+	maxChangeWait = 50 * time.Second
+)
+
+var changesParameters = []string{"cursor", "prefix", "wait", "partition", "sync"}
+
+// readChanges serves the change feed. See docs/change-feed.md.
+func (r *request) readChanges() error {
+	options, err := parseChangeOptions(r.Query)
+	if err != nil {
+		return err
+	}
+	filter := protocol.ChangeFilter{Prefix: options.Prefix, Scope: tile.Scope(r.scope.Prefix)}
+	if err := r.checkScope(clustermap.VerbList, r.bucket, filter.GetFirstKey()); err != nil {
+		return err
+	}
+	options.Scope = r.scope.Prefix
+	access := r.getCredentialAccess()
+	// Short waits let a shutdown and a revocation end the request.
+	for deadline := time.Now().Add(options.Wait); ; {
+		options.Wait = min(max(time.Until(deadline), 0), protocol.MaxChangeWait)
+		page, err := r.server.store.ReadChanges(r.connection.ctx, r.bucket, options)
+		if err == nil {
+			err = access.checkValidity()
+		}
+		if err != nil {
+			return err
+		}
+		if len(page.Changes) > 0 || !time.Now().Before(deadline) || r.server.isShuttingDown.Load() {
+			r.setHeader("Cache-Control", "no-store")
+			r.exchange.SetContentType("application/json")
+			return json.NewEncoder(r.exchange).Encode(page)
+		}
+		options.Cursor = page.Cursor
+	}
+}
+
+func parseChangeOptions(query sigv4.Fields) (client.ChangeOptions, error) {
+	options := client.ChangeOptions{Cursor: query.Get("cursor"), Prefix: query.Get("prefix"), IsSynced: query.Has("sync")}
+	if text, isPresent := query.Lookup("wait"); isPresent {
+		seconds, err := strconv.ParseFloat(text, 64)
+		if err != nil || !(seconds >= 0) {
+			return options, newBadRequest("InvalidArgument", "wait is %.40q, expected a number of seconds from 0 on", text)
+		}
+		options.Wait = time.Duration(min(seconds, maxChangeWait.Seconds()) * float64(time.Second))
+	}
+	if text, isPresent := query.Lookup("partition"); isPresent {
+		var number, count int
+		if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &number, &count); err != nil || number < 1 || number > count {
+			return options, newBadRequest("InvalidArgument", "partition is %.40q, expected NUMBER/COUNT, with NUMBER from 1 to COUNT", text)
+		}
+		options.PartitionIndex, options.PartitionCount = number-1, count
+	}
+	return options, nil
+}

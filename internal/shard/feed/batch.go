@@ -1,0 +1,117 @@
+package feed
+
+import (
+	"slices"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/transport/protocol"
+)
+
+const (
+	// maxBatchBytes bounds the keys that one batch reads from the outbox.
+	maxBatchBytes = 4 << 20
+	// maxRangeGap is the most unchanged tiles between two changed keys of one range of a large slide.
+	maxRangeGap = 32
+	// maxRangeCount bounds the ranges of one protocol.Change.
+	maxRangeCount = 256
+)
+
+// batch sums up consecutive changes of an outbox by slide.
+type batch struct {
+	// slides is in the order of their first changes.
+	slides []*changedSlide
+	byName map[tile.RoutingKey]*changedSlide
+}
+
+// changedSlide is the changes of one slide in a batch.
+type changedSlide struct {
+	name tile.RoutingKey
+	keys []tile.RoutingKey
+	// flags is that of the last change.
+	flags   tileindex.ChangeFlags
+	isWhole bool
+	change  protocol.Change
+	// isConfirmed means that the slide still had the state of change after its publication.
+	isDescribed, isConfirmed bool
+}
+
+func (b *batch) addChange(change tileindex.Change) {
+	slide := b.byName[change.Slide]
+	if slide == nil {
+		if b.byName == nil {
+			b.byName = map[tile.RoutingKey]*changedSlide{}
+		}
+		slide = &changedSlide{name: change.Slide}
+		slide.change.Bucket, slide.change.Slide = change.Slide.Split()
+		b.slides, b.byName[change.Slide] = append(b.slides, slide), slide
+	}
+	slide.keys, slide.flags = append(slide.keys, change.Key), change.Flags
+	slide.isWhole = slide.isWhole || change.Flags&tileindex.ChangeIsWhole != 0
+	slide.change.Time = max(slide.change.Time, change.Time)
+}
+
+// updateChange sets change from the present state, and reports whether it differs from that of the previous call.
+func (s *changedSlide) updateChange(slides Slides) (isNew bool, err error) {
+	event, isLocal := protocol.EventChanged, slides.isLocal(s.name)
+	if !isLocal || s.flags&tileindex.ChangeIsPlain == 0 {
+		described, err := slides.describeSlide(s.name, tileindex.GetLocalityRange(s.name))
+		if err != nil {
+			return false, err
+		}
+		event = described.getEvent()
+	}
+	if !s.isDescribed {
+		s.change.Ranges, err = s.findRanges(slides, !isLocal || s.flags&tileindex.ChangeIsInLargeSlide != 0)
+	}
+	s.isConfirmed = s.isDescribed && event == s.change.Event
+	s.isDescribed, s.change.Event = true, event
+	return !s.isConfirmed, err
+}
+
+// findRanges returns one range around all changed keys, unless isLarge.
+func (s *changedSlide) findRanges(slides Slides, isLarge bool) (ranges []protocol.KeyRange, err error) {
+	keyOffset := len(s.name) - len(s.change.Slide)
+	addRange := func(first, last tile.RoutingKey) {
+		ranges = append(ranges, protocol.KeyRange{First: string(first[keyOffset:]), Last: string(last[keyOffset:])})
+	}
+	if s.isWhole {
+		return nil, nil
+	} else if !isLarge {
+		addRange(slices.Min(s.keys), slices.Max(s.keys))
+		return ranges, nil
+	}
+	slices.Sort(s.keys)
+	keys, own := slices.Compact(s.keys), slides.term.State.GetRange()
+	err = slides.term.Index.Read(tileindex.GetLocalityRange(s.name), func(entries *tileindex.Reader) {
+		for start, end := 0, 1; start < len(keys); end++ {
+			if end == len(keys) || !own.Contains(keys[end-1]) || !own.Contains(keys[end]) || !areNear(entries, keys[end-1], keys[end]) {
+				addRange(keys[start], keys[end-1])
+				start = end
+			}
+		}
+	})
+	return ranges, err
+}
+
+// areNear reports whether at most maxRangeGap tiles are between low and high.
+func areNear(entries *tileindex.Reader, low, high tile.RoutingKey) bool {
+	isValid := entries.Seek(low)
+	for count := 0; isValid && entries.GetKey() < high; count++ {
+		if isValid = entries.Next(); count > maxRangeGap {
+			return false
+		}
+	}
+	return true
+}
+
+// appendChanges divides change by maxRangeCount. Only the last part has its event.
+func (s *changedSlide) appendChanges(changes protocol.Changes) protocol.Changes {
+	rest := s.change
+	for len(rest.Ranges) > maxRangeCount {
+		part := rest
+		part.Event, part.Ranges, rest.Ranges = protocol.EventChanged, rest.Ranges[:maxRangeCount], rest.Ranges[maxRangeCount:]
+		changes = append(changes, part)
+	}
+	return append(changes, rest)
+}

@@ -1,0 +1,101 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
+)
+
+const (
+	// DefaultLogSize is the size beyond which the change log drops its oldest records.
+	DefaultLogSize = 1 << 30
+	// callTimeout covers an election, and is below the timeout of a client's request.
+	callTimeout = 3 * time.Second
+	retryDelay  = 50 * time.Millisecond
+)
+
+// Feed is the change feed of one term.
+type Feed struct {
+	Publisher *Publisher
+	Slides    Slides
+	Log       *LogServer
+}
+
+// Start starts the publisher. A logSize of 0 is DefaultLogSize.
+func Start(term *leadership.Term, logSize int64) *Feed {
+	scheduler, slides := term.Scheduler, Slides{term: term}
+	f := &Feed{
+		Slides: slides,
+		Publisher: &Publisher{
+			term: term, slides: slides, outbox: term.State.GetOutbox(),
+			changed: scheduler.NewSignal(), urgent: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1),
+		},
+		Log: &LogServer{
+			term: term, slides: slides, log: term.State.GetChangeLog(), maxSize: uint64(cmp.Or(logSize, DefaultLogSize)),
+			syncLock: sched.NewSemaphore(scheduler, 1),
+		},
+	}
+	f.Log.updated.Store(&sched.Event{})
+	scheduler.Go(f.Publisher.run)
+	if term.State.GetRange().Start == "" {
+		scheduler.Go(f.Log.runExpiry)
+	}
+	return f
+}
+
+// FinishApply wakes the tasks that wait for effects. It never blocks.
+func (f *Feed) FinishApply(effects state.FeedEffects) {
+	if effects.HasChange {
+		f.Publisher.changed.Notify()
+	}
+	if effects.HasUrgentChange {
+		f.Publisher.urgent.Notify()
+	}
+	if effects.HasLogUpdate {
+		f.Log.updated.Swap(&sched.Event{}).Set()
+	}
+}
+
+// Stop follows the end of the term.
+func (f *Feed) Stop() {
+	f.FinishApply(state.FeedEffects{HasChange: true, HasUrgentChange: true, HasLogUpdate: true})
+}
+
+// callShard sends an idempotent request to the leader of shard.
+func callShard[Response any](
+	term *leadership.Term, shard clustermap.ShardID, method rpc.Method, request any,
+) (response Response, err error) {
+	reader, err := term.Router.Call(context.Background(), shard, method, callTimeout, wire.AppendCBOR(nil, request))
+	if err != nil {
+		return response, err
+	}
+	reader.CBOR(&response)
+	return response, reader.Err()
+}
+
+// runWithMap calls operation again with a refreshed map for as long as it has protocol.StatusWrongShard, up to callTimeout.
+func runWithMap(term *leadership.Term, operation func(*clustermap.Map) error) error {
+	clusterMap, deadline := term.Maps.GetMap(), term.Now()+callTimeout
+	for {
+		err := operation(clusterMap)
+		if protocol.GetStatus(err) != protocol.StatusWrongShard {
+			return err
+		} else if term.Now() >= deadline {
+			return protocol.NewError(protocol.StatusUnavailable, "the children of a split were not published within %v", callTimeout)
+		}
+		if err := term.Sleep(retryDelay); err != nil {
+			return err
+		}
+		if clusterMap, err = term.RefreshMap(); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package feed
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/changelog"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
+)
+
+const (
+	// retention is how long the change log keeps a record, unless it exceeds its size first.
+	retention      = 7 * 24 * time.Hour
+	expiryInterval = time.Hour
+	// A log that exceeds its size drops one of trimDivisor parts of that.
+	trimDivisor = 16
+)
+
+// LogServer serves the change log.
+type LogServer struct {
+	term    *leadership.Term
+	slides  Slides
+	log     *changelog.Log
+	maxSize uint64
+	// updated is set and replaced when the log changes.
+	updated atomic.Pointer[sched.Event]
+	// recoveries is that of the last map that a reader has used.
+	recoveries atomic.Pointer[recoverySummary]
+
+	// syncLock is held during a sync, and guards lastSync.
+	syncLock *sched.Semaphore
+	lastSync syncResult
+}
+
+// syncResult describes one flush of all shards.
+type syncResult struct {
+	startedAt time.Duration
+	// completeUntil is a cluster time before startedAt, in Unix milliseconds. It is 0 after a failure.
+	completeUntil int64
+}
+
+func (l *LogServer) commitUpdate(update *changelog.Update) error {
+	return l.term.Sequencer.Commit(&state.FeedOperation{Update: update})
+}
+
+// Append serves rpc.MethodAppendChanges. It reports false if a later leader of the shard has published, so that the log
+// may have dropped the publication.
+func (l *LogServer) Append(publication *changelog.Publication) (isAppended bool, err error) {
+	now, _ := l.term.Clock.Read()
+	publication.Record.AppendedAt = now.Timestamp.UnixMilli()
+	update := &changelog.Update{Publication: publication}
+	if extent := l.log.GetExtent(); extent.End-extent.Start > l.maxSize {
+		update.Start = extent.End - l.maxSize + l.maxSize/trimDivisor
+	}
+	if err := l.commitUpdate(update); err != nil {
+		return false, err
+	}
+	term, err := l.log.ReadPublisherTerm(publication.Shard)
+	return term == publication.Term, err
+}
+
+// runExpiry removes the records that are older than retention.
+func (l *LogServer) runExpiry() {
+	for l.term.Sleep(expiryInterval) == nil {
+		if err := l.removeOldRecords(); err != nil {
+			l.term.Logger.Debug("expiring the change log failed", "error", err)
+		}
+	}
+}
+
+func (l *LogServer) removeOldRecords() error {
+	now, err := l.term.Clock.ReadExpiryTime(0, sequencer.AdmissionTimeout)
+	if err != nil {
+		return err
+	}
+	extent, cutoff := l.log.GetExtent(), now.GetCutoff(retention).UnixMilli()
+	start := extent.End
+	err = l.log.VisitRecords(extent.Start, extent.End, func(record changelog.Record) bool {
+		if record.AppendedAt >= cutoff {
+			start = record.Offset
+		}
+		return record.AppendedAt < cutoff
+	})
+	if err != nil || start == extent.Start {
+		return err
+	}
+	return l.commitUpdate(&changelog.Update{Start: start})
+}
+
+// open precedes the first cursor. From then on, every change is in an outbox.
+func (l *LogServer) open() error {
+	if l.log.GetExtent().IsOpen {
+		return nil
+	}
+	if err := l.flushShards(FlushRequest{IsOpening: true}); err != nil {
+		return err
+	}
+	return l.commitUpdate(&changelog.Update{IsOpening: true})
+}
+
+// flushShards returns once the log has every change that was acknowledged before the call.
+func (l *LogServer) flushShards(template FlushRequest) error {
+	err := runWithMap(l.term, func(clusterMap *clustermap.Map) error {
+		return sequencer.VisitInParallel(l.term.Scheduler, clusterMap.Shards, maxParallelCallCount, func(shard clustermap.Shard) error {
+			request := template
+			request.End = shard.Range.End
+			_, err := callShard[struct{}](l.term, shard.ID, rpc.MethodFlushChanges, &request)
+			return err
+		})
+	})
+	if err != nil {
+		return protocol.NewError(protocol.StatusUnavailable, "%v", err)
+	}
+	return nil
+}
+
+// syncShards is flushShards for readers, which share its rounds. It returns syncResult.completeUntil.
+func (l *LogServer) syncShards() int64 {
+	calledAt := l.term.Now()
+	if !l.syncLock.Acquire(context.Background(), 1, callTimeout) {
+		return 0
+	}
+	defer l.syncLock.Release(1)
+	if l.lastSync.startedAt <= calledAt {
+		l.lastSync = syncResult{startedAt: l.term.Now()}
+		if now, err := l.term.ReadClusterTime(); err == nil && l.flushShards(FlushRequest{}) == nil {
+			l.lastSync.completeUntil = now.Elapsed.UnixMilli()
+		}
+	}
+	return l.lastSync.completeUntil
+}
