@@ -62,6 +62,9 @@ type ChangeOptions struct {
 	Wait time.Duration
 	// IsSynced asks for ChangePage.CompleteUntil. That costs a request to every shard.
 	IsSynced bool
+	// IsPresentOnly ends the feed after the present slides, so that each slide occurs once, with its state at the time.
+	// The last cursor continues with the changes since the first page, without this option.
+	IsPresentOnly bool
 	// Scope is the scope of a gateway's caller. A dialed Client always has that of its credential.
 	Scope string
 }
@@ -122,6 +125,8 @@ func (c *Client) ReadChanges(ctx context.Context, bucket string, options ChangeO
 	cursor, err := parseChangeCursor(options.Cursor)
 	if err = errors.Join(err, options.validate(bucket)); err != nil {
 		return ChangePage{}, err
+	} else if options.IsPresentOnly && cursor.Listing == nil {
+		return ChangePage{}, fmt.Errorf("%w: the cursor is past the present slides, and only those are selected", ErrInvalid)
 	}
 	request := protocol.ReadChangesRequest{IsSynced: options.IsSynced, Filter: protocol.ChangeFilter{
 		Bucket: bucket, Prefix: options.Prefix, Scope: tile.Scope(options.Scope),
@@ -142,6 +147,10 @@ func (c *Client) ReadChanges(ctx context.Context, bucket string, options ChangeO
 			return ChangePage{}, err
 		}
 		cursor.Position, changes = &response.Next, append(changes, response.Changes...)
+		if options.IsPresentOnly {
+			response.HasMore = cursor.Listing != nil
+			return newChangePage(changes, &cursor, &response), nil
+		}
 		// The last page of the present slides continues with the log, which alone tells whether the feed has more.
 		if hasEndedListing := request.IsPositionOnly && cursor.Listing == nil; !hasEndedListing && (len(changes) > 0 || getRemainingWait() <= 0) {
 			return newChangePage(changes, &cursor, &response), nil
@@ -204,22 +213,24 @@ func (c *Client) requireChangeFeed(ctx context.Context, clusterMap *clustermap.M
 // FollowChanges yields the pages of the change feed from options.Cursor on, and waits for further ones. It retries for
 // as long as the cluster is unavailable. It ends after yielding any other error, such as that of ctx. An idle feed yields
 // an empty page after each options.Wait, by default 30 seconds. Save its cursor too, so that it does not become too old.
+// The first page does not wait, so that a reader without a cursor gets one at once.
 func (c *Client) FollowChanges(ctx context.Context, bucket string, options ChangeOptions) iter.Seq2[ChangePage, error] {
 	const defaultWait, retryDelay = 30 * time.Second, 500 * time.Millisecond
 	if options.Wait == 0 {
 		options.Wait = defaultWait
 	}
 	return func(yield func(ChangePage, error) bool) {
-		for next := options; ; {
+		next := options
+		for next.Wait = 0; ; {
 			page, err := c.ReadChanges(ctx, bucket, next)
 			if errors.Is(err, ErrRefused) && ctx.Err() == nil {
 				c.sleep(ctx, retryDelay)
 				continue
 			}
-			if !yield(page, err) || err != nil {
+			if !yield(page, err) || err != nil || options.IsPresentOnly && !page.HasMore {
 				return
 			}
-			next.Cursor = page.Cursor
+			next.Cursor, next.Wait = page.Cursor, options.Wait
 		}
 	}
 }

@@ -14,6 +14,7 @@ type commandLine struct {
 	Upload     command.Upload    `cmd:"" help:"Upload and complete a scanner's slides through the S3 port."`
 	Import     importCommand     `cmd:"" help:"Copy a directory tree, or a bucket of another S3 store, into a bucket."`
 	Export     exportCommand     `cmd:"" help:"Copy a bucket or prefix to a directory."`
+	Changes    changesCommand    `cmd:"" help:"Show which slides are present, and which change, are completed or are deleted."`
 	Delete     deleteCommand     `cmd:"" help:"Delete a study, a directory or all tiles of a bucket."`
 	Purge      purgeCommand      `cmd:"" help:"Physically erase the deleted tiles with a key prefix."`
 	Audit      auditCommand      `cmd:"" help:"Show who has read, changed or administered what."`

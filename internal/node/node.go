@@ -22,6 +22,7 @@ import (
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/object"
 	"stripeseal/internal/shard"
+	"stripeseal/internal/shard/feed"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/writehistory"
 	"stripeseal/internal/storage/chunkstore"
@@ -57,7 +58,7 @@ type Config struct {
 	WorkMemorySize int64
 	// These are described at shard.Config.
 	PayloadCacheSize, EntryCacheSize, SplitTileCount, SplitLoad int64
-	ChangeLogSize                                               int64
+	ChangeLogLimits                                             feed.LogLimits
 	HistoryLimits                                               writehistory.Limits
 	SegmentCacheCount                                           int
 	SlideIndex                                                  jobs.SlideIndexOptions

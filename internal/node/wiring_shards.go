@@ -50,7 +50,7 @@ func (n *Node) createShardService(sources *chunkSources) {
 		HistoryLimits:         config.HistoryLimits,
 		SlideIndex:            config.SlideIndex,
 		SplitTileCount:        config.SplitTileCount,
-		ChangeLogSize:         config.ChangeLogSize,
+		ChangeLogLimits:       config.ChangeLogLimits,
 		SplitLoad:             config.SplitLoad,
 		Objects:               n.collector,
 		HasCurrentCredentials: n.Agent.HasCurrentCredentials,

@@ -21,6 +21,7 @@ import (
 	"stripeseal/internal/object"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/compaction"
+	"stripeseal/internal/shard/feed"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/ordering"
@@ -79,8 +80,7 @@ type Config struct {
 	HistoryLimits  writehistory.Limits
 	// SegmentCacheCount, unless 0, is that of each state.Machine.
 	SegmentCacheCount int
-	// ChangeLogSize limits the change log, in bytes. The default is feed.DefaultLogSize.
-	ChangeLogSize int64
+	ChangeLogLimits   feed.LogLimits
 
 	// Splits is nil if shards never split.
 	Splits jobs.SplitRegistry

@@ -19,7 +19,7 @@ const (
 	maxChangeWait = 50 * time.Second
 )
 
-var changesParameters = []string{"cursor", "prefix", "wait", "partition", "sync"}
+var changesParameters = []string{"cursor", "prefix", "wait", "partition", "sync", "present"}
 
 // readChanges serves the change feed. See docs/change-feed.md.
 func (r *request) readChanges() error {
@@ -43,7 +43,7 @@ func (r *request) readChanges() error {
 		if err != nil {
 			return err
 		}
-		if len(page.Changes) > 0 || !time.Now().Before(deadline) || r.server.isShuttingDown.Load() {
+		if len(page.Changes) > 0 || options.IsPresentOnly || !time.Now().Before(deadline) || r.server.isShuttingDown.Load() {
 			r.setHeader("Cache-Control", "no-store")
 			r.exchange.SetContentType("application/json")
 			return json.NewEncoder(r.exchange).Encode(page)
@@ -53,7 +53,9 @@ func (r *request) readChanges() error {
 }
 
 func parseChangeOptions(query sigv4.Fields) (client.ChangeOptions, error) {
-	options := client.ChangeOptions{Cursor: query.Get("cursor"), Prefix: query.Get("prefix"), IsSynced: query.Has("sync")}
+	options := client.ChangeOptions{
+		Cursor: query.Get("cursor"), Prefix: query.Get("prefix"), IsSynced: query.Has("sync"), IsPresentOnly: query.Has("present"),
+	}
 	if text, isPresent := query.Lookup("wait"); isPresent {
 		seconds, err := strconv.ParseFloat(text, 64)
 		if err != nil || !(seconds >= 0) {

@@ -37,6 +37,11 @@ type Publication struct {
 	Record Record `cbor:"4,keyasint"`
 }
 
+// GetPosition orders the publications of one shard.
+func (p *Publication) GetPosition() protocol.Fence {
+	return protocol.Fence{Term: p.Term, Index: p.Number}
+}
+
 // Update is a change of a Log.
 type Update struct {
 	Publication *Publication `cbor:"1,keyasint,omitempty"`
@@ -49,7 +54,7 @@ type Update struct {
 
 // Log is the published changes of the whole cluster. It is empty in all shards but the first.
 //
-// Only GetExtent, ReadPublisherTerm and VisitRecords may be called outside the apply.
+// Only GetExtent, ReadLastPublication and VisitRecords may be called outside the apply.
 type Log struct {
 	header, publishers, records recordSequence
 	committed                   atomic.Pointer[Extent]
@@ -98,7 +103,7 @@ func (l *Log) Apply(batch kv.Batch, update *Update) {
 }
 
 func (l *Log) appendPublication(batch kv.Batch, publication *Publication) {
-	position := protocol.Fence{Term: publication.Term, Index: publication.Number}
+	position := publication.GetPosition()
 	if !l.lastPublications[publication.Shard].IsBefore(position) {
 		return
 	}
@@ -135,13 +140,13 @@ func (l *Log) PrepareCommit() {
 // GetExtent returns the committed extent.
 func (l *Log) GetExtent() Extent { return *l.committed.Load() }
 
-// ReadPublisherTerm returns the term of the last publication of shard.
-func (l *Log) ReadPublisherTerm(shard clustermap.ShardID) (term uint64, err error) {
+// ReadLastPublication returns the Publication.GetPosition of the last publication of shard.
+func (l *Log) ReadLastPublication(shard clustermap.ShardID) (position protocol.Fence, err error) {
 	err = l.publishers.visitRange(uint64(shard), uint64(shard)+1, func(_ uint64, reader *wire.Reader) bool {
-		term = protocol.ReadFence(reader).Term
+		position = protocol.ReadFence(reader)
 		return false
 	})
-	return term, err
+	return position, err
 }
 
 // VisitRecords visits the records from the offset start up to but excluding end. visit returns whether to continue.

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -15,8 +14,6 @@ import (
 )
 
 const (
-	// DefaultLogSize is the size beyond which the change log drops its oldest records.
-	DefaultLogSize = 1 << 30
 	// callTimeout covers an election, and is below the timeout of a client's request.
 	callTimeout = 3 * time.Second
 	retryDelay  = 50 * time.Millisecond
@@ -29,8 +26,8 @@ type Feed struct {
 	Log       *LogServer
 }
 
-// Start starts the publisher. A logSize of 0 is DefaultLogSize.
-func Start(term *leadership.Term, logSize int64) *Feed {
+// Start starts the publisher.
+func Start(term *leadership.Term, limits LogLimits) *Feed {
 	scheduler, slides := term.Scheduler, Slides{term: term}
 	f := &Feed{
 		Slides: slides,
@@ -39,7 +36,7 @@ func Start(term *leadership.Term, logSize int64) *Feed {
 			changed: scheduler.NewSignal(), urgent: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1),
 		},
 		Log: &LogServer{
-			term: term, slides: slides, log: term.State.GetChangeLog(), maxSize: uint64(cmp.Or(logSize, DefaultLogSize)),
+			term: term, slides: slides, log: term.State.GetChangeLog(), limits: limits.addDefaults(),
 			syncLock: sched.NewSemaphore(scheduler, 1),
 		},
 	}

@@ -172,7 +172,7 @@ func (p *pageReader) readRecords() error {
 func (p *pageReader) checkOffset(offset uint64) {
 	if extent := p.log.GetExtent(); offset < extent.Start {
 		p.response.Refusal = fmt.Sprintf("the cursor is too old; the feed keeps changes for %d days, and at most %v of them",
-			retention/(24*time.Hour), bytesize.Size(p.maxSize))
+			p.limits.Age/(24*time.Hour), bytesize.Size(p.limits.Size))
 	} else if offset > extent.End {
 		p.response.Refusal = "the cursor is ahead of the feed, so it is of another copy of this cluster"
 	}

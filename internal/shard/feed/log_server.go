@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -16,19 +17,28 @@ import (
 )
 
 const (
-	// retention is how long the change log keeps a record, unless it exceeds its size first.
-	retention      = 7 * 24 * time.Hour
-	expiryInterval = time.Hour
+	// expiryCount is the number of searches for old records within LogLimits.Age.
+	expiryCount = 7 * 24
 	// A log that exceeds its size drops one of trimDivisor parts of that.
 	trimDivisor = 16
 )
 
+// LogLimits is the size and the age beyond which the change log drops its oldest records. Only tests set it.
+type LogLimits struct {
+	Size uint64
+	Age  time.Duration
+}
+
+func (l LogLimits) addDefaults() LogLimits {
+	return LogLimits{Size: cmp.Or(l.Size, 1<<30), Age: cmp.Or(l.Age, 7*24*time.Hour)}
+}
+
 // LogServer serves the change log.
 type LogServer struct {
-	term    *leadership.Term
-	slides  Slides
-	log     *changelog.Log
-	maxSize uint64
+	term   *leadership.Term
+	slides Slides
+	log    *changelog.Log
+	limits LogLimits
 	// updated is set and replaced when the log changes.
 	updated atomic.Pointer[sched.Event]
 	// recoveries is that of the last map that a reader has used.
@@ -55,20 +65,28 @@ func (l *LogServer) commitUpdate(update *changelog.Update) error {
 func (l *LogServer) Append(publication *changelog.Publication) (isAppended bool, err error) {
 	now, _ := l.term.Clock.Read()
 	publication.Record.AppendedAt = now.Timestamp.UnixMilli()
-	update := &changelog.Update{Publication: publication}
-	if extent := l.log.GetExtent(); extent.End-extent.Start > l.maxSize {
-		update.Start = extent.End - l.maxSize + l.maxSize/trimDivisor
+	last, err := l.log.ReadLastPublication(publication.Shard)
+	if err != nil {
+		return false, err
+	}
+	// The apply would drop a delayed copy too, but only after the journals had stored its names, which may be purged.
+	update := &changelog.Update{}
+	if last.IsBefore(publication.GetPosition()) {
+		update.Publication = publication
+	}
+	if extent := l.log.GetExtent(); extent.End-extent.Start > l.limits.Size {
+		update.Start = extent.End - l.limits.Size + l.limits.Size/trimDivisor
 	}
 	if err := l.commitUpdate(update); err != nil {
 		return false, err
 	}
-	term, err := l.log.ReadPublisherTerm(publication.Shard)
-	return term == publication.Term, err
+	last, err = l.log.ReadLastPublication(publication.Shard)
+	return last.Term == publication.Term, err
 }
 
-// runExpiry removes the records that are older than retention.
+// runExpiry removes the records that are older than LogLimits.Age.
 func (l *LogServer) runExpiry() {
-	for l.term.Sleep(expiryInterval) == nil {
+	for l.term.Sleep(l.limits.Age/expiryCount) == nil {
 		if err := l.removeOldRecords(); err != nil {
 			l.term.Logger.Debug("expiring the change log failed", "error", err)
 		}
@@ -76,12 +94,15 @@ func (l *LogServer) runExpiry() {
 }
 
 func (l *LogServer) removeOldRecords() error {
+	extent := l.log.GetExtent()
+	if extent.Start == extent.End {
+		return nil
+	}
 	now, err := l.term.Clock.ReadExpiryTime(0, sequencer.AdmissionTimeout)
 	if err != nil {
 		return err
 	}
-	extent, cutoff := l.log.GetExtent(), now.GetCutoff(retention).UnixMilli()
-	start := extent.End
+	start, cutoff := extent.End, now.GetCutoff(l.limits.Age).UnixMilli()
 	err = l.log.VisitRecords(extent.Start, extent.End, func(record changelog.Record) bool {
 		if record.AppendedAt >= cutoff {
 			start = record.Offset

@@ -32,7 +32,7 @@ type feedWorkload struct {
 }
 
 // getChangeLogSize makes cursors expire in every fourth seed.
-func getChangeLogSize(seed uint64) int64 {
+func getChangeLogSize(seed uint64) uint64 {
 	if seed%4 == 2 {
 		return 1 << 10
 	}

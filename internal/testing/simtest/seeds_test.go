@@ -90,7 +90,7 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 	options.Configure = func(config *node.Config) {
 		assignRack(config, limits.rackSize)
 		config.HistoryLimits, config.SlideIndex = historyLimits, slideIndex
-		config.ChangeLogSize = getChangeLogSize(seed)
+		config.ChangeLogLimits.Size = getChangeLogSize(seed)
 		config.JournalCapacity, config.JournalExtentSize, config.TruncationLogSize = limits.journalCapacity, limits.extentSize, limits.truncationLogSize
 		config.PayloadCacheSize, config.CacheSize, config.SplitTileCount = limits.payloadCacheSize, limits.cacheSize, limits.splitTileCount
 		config.SplitLoad, config.SnapshotChunkSize, config.ScrubPeriod = limits.splitLoad, limits.snapshotChunkSize, limits.scrubPeriod

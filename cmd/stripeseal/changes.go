@@ -1,0 +1,122 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/durable"
+)
+
+// changeSyncTimeout is how long the command waits for all shards, without --follow.
+const changeSyncTimeout = 30 * time.Second
+
+type changesCommand struct {
+	connectionFlags
+	Bucket      string         `required:"" help:"Name of the bucket."`
+	Prefix      string         `help:"Only the changes of the keys that start with this."`
+	Events      []client.Event `name:"event" enum:"changed,completed,deleted" placeholder:"EVENT" help:"Only these events: ${enum}."`
+	IsFollowing bool           `name:"follow" help:"Keep running, and print each change as it arrives."`
+	IsFromNow   bool           `name:"from-now" help:"Skip the present slides, unless --cursor-file has a cursor."`
+	CursorFile  string         `type:"path" placeholder:"FILE" help:"Continue from the cursor in FILE, if that exists, and save the cursor there after printing."`
+	IsJSON      bool           `name:"json" help:"Print one JSON object on each line."`
+}
+
+func (c *changesCommand) Run(ctx context.Context) error {
+	cursor, err := c.loadCursor()
+	if err != nil {
+		return err
+	}
+	connection, err := c.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	options := client.ChangeOptions{Cursor: cursor, Prefix: c.Prefix}
+	if c.IsFollowing {
+		err = c.followChanges(ctx, connection, options)
+	} else {
+		err = c.printUntilEnd(ctx, connection, options)
+	}
+	if errors.Is(err, client.ErrCursorExpired) && c.CursorFile != "" {
+		return fmt.Errorf("%w; delete %s to start again with the present slides", err, c.CursorFile)
+	}
+	return err
+}
+
+func (c *changesCommand) loadCursor() (string, error) {
+	if c.CursorFile != "" {
+		content, err := os.ReadFile(c.CursorFile)
+		if cursor := strings.TrimSpace(string(content)); cursor != "" || err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return cursor, err
+		}
+	}
+	if c.IsFromNow {
+		return client.CursorNow, nil
+	}
+	return "", nil
+}
+
+// followChanges succeeds if a signal ends it.
+func (c *changesCommand) followChanges(ctx context.Context, connection *client.Client, options client.ChangeOptions) error {
+	for page, err := range connection.FollowChanges(ctx, c.Bucket, options) {
+		if err == nil {
+			err = c.printPage(page)
+		}
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// printUntilEnd prints the present slides, or else every change after the cursor that was acknowledged before the call.
+func (c *changesCommand) printUntilEnd(ctx context.Context, connection *client.Client, options client.ChangeOptions) error {
+	options.IsPresentOnly = options.Cursor == ""
+	options.IsSynced = !options.IsPresentOnly
+	for lastPageAt := time.Now(); ; {
+		page, err := connection.ReadChanges(ctx, c.Bucket, options)
+		if err != nil {
+			return err
+		}
+		if err := c.printPage(page); err != nil {
+			return err
+		}
+		switch options.Cursor = page.Cursor; {
+		case page.HasMore:
+			lastPageAt = time.Now()
+		case options.IsPresentOnly || !page.CompleteUntil.IsZero():
+			return nil
+		case time.Since(lastPageAt) > changeSyncTimeout:
+			return fmt.Errorf("a shard has been unavailable for %v, so its latest changes may be missing", changeSyncTimeout)
+		default:
+			options.Wait = time.Second
+		}
+	}
+}
+
+// printPage saves the cursor last, so that a crash repeats changes and loses none.
+func (c *changesCommand) printPage(page client.ChangePage) error {
+	output := bufio.NewWriter(os.Stdout)
+	for _, change := range page.Changes {
+		if len(c.Events) > 0 && !slices.Contains(c.Events, change.Event) {
+			continue
+		}
+		if !c.IsJSON {
+			fmt.Fprintf(output, "%s  %-9s  %s\n", change.Time.Format(auditTimeLayout), change.Event, formatText(change.Slide))
+		} else if err := printJSON(output, "", change); err != nil {
+			return err
+		}
+	}
+	if err := output.Flush(); err != nil || c.CursorFile == "" {
+		return err
+	}
+	return durable.WriteFile(c.CursorFile, []byte(page.Cursor+"\n"), 0o600)
+}

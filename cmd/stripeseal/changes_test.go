@@ -1,0 +1,37 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
+)
+
+func TestChangesContinueFromACursorFile(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	directory, writer := cluster.Options.Directory, newS3Writer(t, cluster, cluster.AccessKey, cluster.SecretKey)
+	cursorFile := filepath.Join(t.TempDir(), "cursor")
+	command := []string{"changes", "--dir", directory, "--bucket", "slides", "--cursor-file", cursorFile}
+	requireFailure(t, "bucket not found", command...)
+	_, err := writer.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: slidesBucket})
+	requireNoError(t, errors.Join(err, writer.putObject("a b\x1b/0/0", "tile"), writer.putObject("s_files/0/0", "tile")))
+
+	output := requireSuccess(t, command...)
+	requireSubstring(t, output, `changed    "a b\x1b/"`)
+	requireSubstring(t, output, "changed    s_files/\n")
+	requireNoError(t, writer.putObject("s_files/_SUCCESS", ""))
+	output = requireSuccess(t, append(command, "--json", "--event", "completed,deleted")...)
+	if !strings.HasPrefix(output, `{"slide":"s_files/","event":"completed","time":"`) {
+		t.Errorf("the output is %q, expected the completion of s_files/", output)
+	}
+
+	requireNoError(t, os.WriteFile(cursorFile, []byte("damaged"), 0o600))
+	requireFailure(t, `cursor "damaged" is not one that the change feed has returned`, command...)
+}
