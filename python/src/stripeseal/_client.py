@@ -1,22 +1,23 @@
 import json
+import math
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import unquote
 
-from urllib3 import BaseHTTPResponse
-
 from stripeseal._archive import Tile
 from stripeseal._bucket import create_bucket
 from stripeseal._cancellation import Cancellation
+from stripeseal._changes import Change, ChangeFeed, list_slides
+from stripeseal._completion import MARKER, CompletionCheck, convert_slide, is_marker
 from stripeseal._concurrency import map_ordered
-from stripeseal._errors import RetryableError
+from stripeseal._errors import IncompleteSlideError
 from stripeseal._read import read_range, read_size, read_tiles, verify_content
-from stripeseal._transport import Request, Transport, normalize_endpoint, parse_xml
+from stripeseal._transport import Request, Transport, normalize_endpoint, parse_json, parse_xml
 from stripeseal._write import Mutation, send_single_write, send_writes
 from stripeseal._write_requests import get_tile_path, plan_deletes, plan_put, plan_upload
 
@@ -40,13 +41,6 @@ def _convert_tiles(tiles: Iterable[tuple[str, bytes]], cancellation: Cancellatio
             raise ValueError(f"key {key!r} occurs twice in the upload")
         seen_keys.add(key)
         yield Mutation(key, _copy_content(key, data), cancellation)
-
-
-def _parse_json(response: BaseHTTPResponse) -> Any:
-    try:
-        return json.loads(response.data)
-    except ValueError as error:
-        raise RetryableError(f"the response is not JSON: {error}") from error
 
 
 def _iterate_keys(keys: Iterable[str]) -> Iterator[str]:
@@ -169,8 +163,14 @@ class Client:
         """Like get_batch, but hold only the tiles of the requests in flight."""
         return self._read_groups(_split_keys(keys, lambda: self._read_key_count), skip_missing)
 
-    def scan(self, prefix: str) -> Iterator[Tile]:
-        """Yield each tile whose key starts with `prefix` once, in storage order."""
+    def scan(self, prefix: str, *, require_complete: bool = False) -> Iterator[Tile]:
+        """Yield each tile whose key starts with `prefix` once, in storage order.
+
+        With `require_complete`, it leaves out markers. It raises IncompleteSlideError before the first tile of a slide
+        that is not complete, and at the end if there was no tile, or if a slide has changed meanwhile.
+        """
+        if require_complete:
+            return self._scan_complete_slides(prefix)
         groups = (
             keys
             for page in self._list_storage_pages(prefix)
@@ -200,14 +200,55 @@ class Client:
         mutation = Mutation(key, _copy_content(key, data), Cancellation())
         send_single_write(self._transport, plan_put(self.bucket, mutation, headers or {}, if_absent))
 
-    def upload(self, tiles: Mapping[str, bytes] | Iterable[tuple[str, bytes]]) -> int:
+    def upload(self, tiles: Mapping[str, bytes] | Iterable[tuple[str, bytes]], *, complete: str | None = None) -> int:
         """Store (key, content) pairs with distinct keys by direct seal, and return their number.
 
         The gateway verifies a SHA-256 before it stores anything. The upload is not atomic, and can be repeated.
+        Once all tiles are stored, it completes the slide whose directory is `complete`, which must have one of them.
         """
+        if complete is not None:
+            return self._upload_slide(tiles.items() if isinstance(tiles, Mapping) else tiles, convert_slide(complete))
         cancellation = Cancellation()
         mutations = _convert_tiles(tiles.items() if isinstance(tiles, Mapping) else tiles, cancellation)
         return send_writes(self._transport, plan_upload(self.bucket, mutations), self.concurrency, cancellation)
+
+    def complete_slide(self, slide: str) -> None:
+        """Put the marker of the directory `slide`, such as "S_files/". All of its other writes must have returned."""
+        self.put(convert_slide(slide) + MARKER, b"")
+
+    def list_slides(self, prefix: str = "") -> Iterator[Change]:
+        """Yield each slide that has a key under `prefix` once, with the event "completed" or "changed"."""
+        return list_slides(self._transport, self.bucket, prefix)
+
+    @contextmanager
+    def require_complete(self, slide: str) -> Iterator[None]:
+        """Raise IncompleteSlideError unless `slide` and all slides inside it are complete throughout the block."""
+        check = self._start_completion_check(directory := convert_slide(slide))
+        check.require_directory(directory)
+        yield
+        check.require_no_change()
+
+    def follow_changes(
+        self,
+        prefix: str = "",
+        *,
+        cursor: str = "",
+        cursor_file: str | os.PathLike[str] | None = None,
+        partition: tuple[int, int] = (1, 1),
+        idle_timeout: float = math.inf,
+    ) -> ChangeFeed:
+        """Return an iterator of the changes of slides, which has every acknowledged one at least once.
+
+        Args:
+            prefix: Selects the changes of the keys that start with it.
+            cursor: A `ChangeFeed.cursor`, or "now". By default, the feed starts with the present slides.
+            cursor_file: A file whose cursor replaces `cursor`. The iterator updates it when asked for the next change.
+            partition: (number, count) selects one of `count` disjoint sets of slides. `number` counts from 1.
+            idle_timeout: The seconds without a change after which the iterator ends.
+        """
+        query = {"prefix": prefix, "partition": f"{partition[0]}/{partition[1]}"}
+        path = None if cursor_file is None else Path(cursor_file)
+        return ChangeFeed(self._transport, self.bucket, query, cursor, path, idle_timeout)
 
     def delete_batch(self, keys: Iterable[str]) -> None:
         """Delete tiles. A missing one succeeds."""
@@ -217,13 +258,45 @@ class Client:
         mutations = (Mutation(key, b"", cancellation) for key in _iterate_keys(keys))
         send_writes(self._transport, plan_deletes(self.bucket, mutations), self.concurrency, cancellation)
 
+    def _upload_slide(self, tiles: Iterable[tuple[str, bytes]], directory: str) -> int:
+        marker, has_tile = b"", False
+
+        def iterate_tiles() -> Iterator[tuple[str, bytes]]:
+            nonlocal marker, has_tile
+            for key, data in tiles:
+                if key == directory + MARKER:
+                    marker = _copy_content(key, data)
+                else:
+                    has_tile = has_tile or key.startswith(directory)
+                    yield key, data
+
+        tile_count = self.upload(iterate_tiles())
+        if not has_tile:
+            raise ValueError(f"complete is {directory!r}, but none of the {tile_count} stored keys starts with that")
+        self.put(directory + MARKER, marker)
+        return tile_count
+
+    def _start_completion_check(self, prefix: str) -> CompletionCheck:
+        return CompletionCheck(partial(self.list_slides, prefix))
+
+    def _scan_complete_slides(self, prefix: str) -> Iterator[Tile]:
+        check, is_empty = self._start_completion_check(prefix), True
+        for tile in self.scan(prefix):
+            check.require_key(tile.key)
+            if not is_marker(tile.key):
+                is_empty = False
+                yield tile
+        if is_empty:
+            raise IncompleteSlideError(f"no complete slide has a tile under {prefix!r}")
+        check.require_no_change()
+
     def _get_path(self, key: str) -> str:
         return get_tile_path(self.bucket, key)
 
     def _list_storage_pages(self, prefix: str) -> Iterator[list[list[tuple[str, int]]]]:
         query = {"archive": "keys"}
         while True:
-            page = self._transport.send_request(Request("GET", f"/{self.bucket}/{prefix}", query), _parse_json)
+            page = self._transport.send_request(Request("GET", f"/{self.bucket}/{prefix}", query), parse_json)
             yield [list(zip(run["keys"], run["sizes"], strict=True)) for run in page["runs"]]
             if "next_start_after" not in page:
                 return

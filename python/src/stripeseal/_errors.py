@@ -10,6 +10,14 @@ class NotFoundError(RequestError):
     """The tile does not exist. An outage never raises this, nor a bucket whose deletion the nodes know of."""
 
 
+class CursorExpiredError(RequestError):
+    """The change feed cannot continue from a cursor. Start again without one."""
+
+
+class IncompleteSlideError(StripesealError):
+    """A read that requires complete slides has found another one, or one has changed during the read."""
+
+
 class UnavailableError(StripesealError):
     """No gateway served the request within `retry_timeout`. That request had no effect."""
 

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Self
 
 from stripeseal._client import Client, split_run
+from stripeseal._completion import is_marker
 from stripeseal._concurrency import map_ordered
 
 # Version 1 lacks the column range_sizes.
@@ -84,20 +85,33 @@ class StorageIndex:
         *,
         select: Callable[[str], bool] | None = None,
         range_size: int = 512 << 10,
+        require_complete: bool = False,
     ) -> Self:
         """List the tiles under `prefixes` whose keys pass `select`, and replace the file at `path`.
 
         A range of about `range_size` bytes costs one seek. Smaller ranges mix better and read slower.
+        With `require_complete`, markers are left out, and a tile of an incomplete slide raises IncompleteSlideError.
         """
         if range_size < 1:
             raise ValueError(f"range_size is {range_size}, expected at least 1")
 
         def list_ranges(prefix: str) -> list[tuple[bytes, int, int]]:
+            check = client._start_completion_check(prefix) if require_complete else None
+
+            def is_selected(key: str) -> bool:
+                if (check and is_marker(key)) or (select and not select(key)):
+                    return False
+                if check:
+                    check.require_key(key)
+                return True
+
             ranges = [
                 (zlib.compress(json.dumps(keys).encode()), len(keys), size)
                 for run in client.list_storage_order(prefix)
-                for keys, size in split_run((pair for pair in run if select is None or select(pair[0])), range_size)
+                for keys, size in split_run((pair for pair in run if is_selected(pair[0])), range_size)
             ]
+            if check:
+                check.require_no_change()
             if not ranges and next(client.list_keys(prefix), None) is None:
                 raise ValueError(f"no tile of bucket {client.bucket!r} has the prefix {prefix!r}")
             return ranges

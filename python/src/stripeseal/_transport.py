@@ -1,5 +1,6 @@
 """Signed requests to a set of gateways, with retries."""
 
+import json
 import math
 import os
 import random
@@ -17,7 +18,14 @@ from botocore.credentials import Credentials
 
 from stripeseal._cancellation import Cancellation
 from stripeseal._connection import create_pool, request_cancellations
-from stripeseal._errors import NotFoundError, RefusedError, RequestError, RetryableError, UnavailableError
+from stripeseal._errors import (
+    CursorExpiredError,
+    NotFoundError,
+    RefusedError,
+    RequestError,
+    RetryableError,
+    UnavailableError,
+)
 
 Result = TypeVar("Result")
 
@@ -58,6 +66,13 @@ def parse_xml(response: urllib3.BaseHTTPResponse) -> ElementTree.Element:
         raise RetryableError(f"the response is not XML: {error}") from error
 
 
+def parse_json(response: urllib3.BaseHTTPResponse) -> Any:
+    try:
+        return json.loads(response.data)
+    except ValueError as error:
+        raise RetryableError(f"the response is not JSON: {error}") from error
+
+
 def _describe_error(response: urllib3.BaseHTTPResponse) -> str:
     try:
         document = ElementTree.fromstring(response.data)
@@ -70,6 +85,8 @@ def _convert_error(response: urllib3.BaseHTTPResponse) -> RequestError | Retryab
     failure = _describe_error(response)
     if failure.startswith("404 NoSuchKey:"):
         return NotFoundError(failure)
+    if failure.startswith("410 CursorExpired:"):
+        return CursorExpiredError(failure)
     if response.status == _REFUSED_STATUS:
         return RefusedError(failure)
     # http.client takes the end of the stream for the end of the headers.

@@ -15,6 +15,7 @@ from zarr.core.buffer import Buffer, BufferPrototype
 from stripeseal._batcher import Batcher
 from stripeseal._cancellation import Cancellation
 from stripeseal._client import Client
+from stripeseal._completion import convert_slide, is_marker
 from stripeseal._concurrency import map_ordered
 from stripeseal._errors import NotFoundError, RequestError, UnavailableError
 from stripeseal._read import read_range
@@ -70,8 +71,13 @@ class StripesealStore(Store):
     supports_deletes = True
     supports_listing = True
 
-    def __init__(self, client: Client, root: str = "", *, read_only: bool = False) -> None:
+    def __init__(
+        self, client: Client, root: str = "", *, read_only: bool = False, require_complete: bool = False
+    ) -> None:
+        """With `require_complete`, raise IncompleteSlideError unless `root` and all slides inside it are complete."""
         super().__init__(read_only=read_only)
+        if require_complete:
+            client._start_completion_check(directory := convert_slide(root)).require_directory(directory)
         self._client = client
         self._root = _convert_directory(root)
         self._batchers: dict[asyncio.AbstractEventLoop, _Batchers] = {}
@@ -163,7 +169,8 @@ class StripesealStore(Store):
     async def list_dir(self, prefix: str) -> AsyncIterator[str]:
         directory = self._root + _convert_directory(prefix)
         async for key in self._list_keys(directory, "/"):
-            if key != directory:
+            # Zarr would warn of a marker as an unknown member of its group.
+            if key != directory and not is_marker(key):
                 yield key.removeprefix(directory).removesuffix("/")
 
     def _check_writable(self) -> None:

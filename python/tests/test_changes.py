@@ -1,0 +1,137 @@
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+import zarr
+from conftest import Cluster, generate_slide
+
+from stripeseal import Change, Client, CursorExpiredError, IncompleteSlideError, RequestError, StorageIndex
+from stripeseal.zarr import StripesealStore
+
+TIMEOUT = 120
+
+
+def read_until(feed: Iterator[Change], slide: str, event: str) -> list[Change]:
+    changes = []
+    for change in feed:
+        changes.append(change)
+        if (change.slide, change.event) == (slide, event):
+            return changes
+    raise AssertionError(f"the feed has {changes}, expected the event {event} of {slide}")
+
+
+def get_events(client: Client, prefix: str = "") -> dict[str, str]:
+    return {change.slide: change.event for change in client.list_slides(prefix)}
+
+
+def test_waiting_reader_gets_each_event(client: Client) -> None:
+    client.upload(generate_slide("old", 3), complete="old_files")
+    feed = client.follow_changes("é new", cursor="now", idle_timeout=TIMEOUT)
+    tiles = generate_slide("é new", 200)
+    writer = threading.Thread(target=lambda: client.upload(tiles, complete="é new_files/"))
+    writer.start()
+    assert {change.slide for change in read_until(feed, "é new_files/", "completed")} == {"é new_files/"}
+    assert {tile.key: tile.data for tile in client.scan("é new_files/", require_complete=True)} == tiles
+    writer.join()
+    client.put("é new_files/17/0_0.jpeg", b"late")
+    read_until(feed, "é new_files/", "changed")
+    client.delete_batch(client.list_keys("é new_files/"))
+    read_until(feed, "é new_files/", "deleted")
+
+
+def test_cursor_file_repeats_the_change_that_was_not_processed(client: Client, tmp_path: Path) -> None:
+    cursor_file = tmp_path / "cursor"
+    client.follow_changes(cursor="now", cursor_file=cursor_file)
+    client.upload({"a/0": b"0"}, complete="a")
+    for _ in range(2):
+        feed = client.follow_changes(cursor="now", cursor_file=cursor_file, idle_timeout=TIMEOUT)
+        read_until(feed, "a/", "completed")
+    client.upload({"b/0": b"0"}, complete="b")
+    read_until(feed, "b/", "completed")
+    client.upload({"c/0": b"0"}, complete="c")
+    read_until(feed, "c/", "completed")
+    read_until(client.follow_changes(cursor_file=cursor_file, idle_timeout=TIMEOUT), "c/", "completed")
+
+
+def test_feed_starts_with_the_present_slides_in_pages(client: Client) -> None:
+    slides = {f"slide-{index}/" for index in range(2100)}
+    client.upload((slide + "0", b"0") for slide in slides)
+    assert sorted(change.slide for change in client.list_slides()) == sorted(slides)
+    feed = client.follow_changes(idle_timeout=0)
+    seen = {next(feed).slide for _ in range(1500)}
+    assert seen | {change.slide for change in client.follow_changes(cursor=feed.cursor, idle_timeout=0)} == slides
+    first, second = ({each.slide for each in client.follow_changes(partition=(n, 2), idle_timeout=0)} for n in (1, 2))
+    assert first and first == slides - second
+
+
+def test_bad_requests_name_their_cause(cluster: Cluster, client: Client) -> None:
+    with pytest.raises(CursorExpiredError, match="another bucket"):
+        cluster.create_bucket().follow_changes(cursor=client.follow_changes().cursor)
+    with pytest.raises(RequestError, match="is not one that the change feed has returned"):
+        client.follow_changes(cursor="damaged")
+    with pytest.raises(RequestError, match="NUMBER from 1 to COUNT"):
+        client.follow_changes(partition=(0, 2))
+    with pytest.raises(ValueError, match="none of the 1 stored keys"):
+        client.upload({"a_files/0": b"0"}, complete="a")
+    assert get_events(client) == {"a_files/": "changed"}
+
+
+def test_gateway_shows_only_the_scope(cluster: Cluster, client: Client) -> None:
+    flags = ["--bucket", client.bucket, "--prefix", "site/s1", "--verbs", "list"]
+    keys = [line.partition("=")[2] for line in cluster.run_command("credential", "create", *flags).splitlines()]
+    scoped = cluster.connect(client.bucket, access_key=keys[0], secret_key=keys[1])
+    feed = scoped.follow_changes(cursor="now", idle_timeout=TIMEOUT)
+    client.upload({"site/s10.dzi": b"0", "site/s1.dzi": b"0", "site/s10_files/0/0": b"0"}, complete="site/s10_files")
+    client.upload({"site/s1_files/0/0": b"0"}, complete="site/s1_files")
+    assert "s10" not in repr(read_until(feed, "site/s1_files/", "completed"))
+    assert get_events(scoped) == {"site/": "changed", "site/s1_files/": "completed"}
+
+
+@pytest.mark.parametrize("slide", ["study/a_files/", "slides/0017/"])
+def test_readers_require_complete_slides(client: Client, tmp_path: Path, slide: str) -> None:
+    def build_index() -> StorageIndex:
+        return StorageIndex.build(client, slide, tmp_path / "index", require_complete=True)
+
+    def scan_keys(prefix: str = slide) -> list[str]:
+        return sorted(tile.key for tile in client.scan(prefix, require_complete=True))
+
+    with pytest.raises(IncompleteSlideError):
+        scan_keys()
+    keys = [f"{slide}3/{index}" for index in range(5)]
+    client.upload(dict.fromkeys(keys, b"0"))
+    for read in (scan_keys, build_index, client.require_complete(slide).__enter__):
+        with pytest.raises(IncompleteSlideError, match="is not complete"):
+            read()
+    client.complete_slide(slide)
+    assert scan_keys() == scan_keys(slide + "3/") == keys
+    assert len(build_index()) == len(keys)
+    with pytest.raises(IncompleteSlideError, match="changed during the read"), client.require_complete(slide):
+        client.upload({keys[0]: b"1"}, complete=slide)
+    tiles = client.scan(slide, require_complete=True)
+    next(tiles)
+    client.delete_batch(keys[:1])
+    with pytest.raises(IncompleteSlideError, match="changed during the read"):
+        list(tiles)
+
+
+def test_descriptor_belongs_to_its_slide(client: Client) -> None:
+    client.upload({"study/a.dzi": b"0", "study/a_files/0/0": b"0"}, complete="study/a_files")
+    assert len(list(client.scan("study/", require_complete=True))) == 2
+    client.put("study/b.dzi", b"0")
+    with pytest.raises(IncompleteSlideError, match=r"b\.dzi"):
+        list(client.scan("study/", require_complete=True))
+
+
+@pytest.mark.filterwarnings("error")
+def test_zarr_store_requires_every_slide_inside_it(client: Client) -> None:
+    group = zarr.open_group(StripesealStore(client, "a.zarr"))
+    for name in ("0", "labels/cells"):
+        group.create_array(name, data=np.arange(64), chunks=(8,))
+    for slide in ("a.zarr", "a.zarr/labels", "a.zarr/labels/cells"):
+        with pytest.raises(IncompleteSlideError, match=f"'{slide}/'"):
+            StripesealStore(client, "a.zarr", require_complete=True)
+        client.complete_slide(slide)
+    complete = zarr.open_group(StripesealStore(client, "a.zarr", read_only=True, require_complete=True), mode="r")
+    assert sorted(complete.keys()) == ["0", "labels"]

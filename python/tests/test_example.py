@@ -1,0 +1,99 @@
+"""Runs examples/analyze_slides.py while `stripeseal upload` sends slides and a node dies."""
+
+import hashlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+import zarr
+from conftest import Cluster, run_cluster
+
+TIMEOUT = 180
+EXAMPLE = Path(__file__).parents[1] / "examples" / "analyze_slides.py"
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    """A cluster with one shard, whose leader takes the uploads and serves the feed."""
+    with run_cluster(tmp_path / "cluster", "--shards", "1") as running:
+        yield running
+
+
+def create_pyramid(directory: Path) -> str:
+    """Return the digest that the example must print."""
+    directory.mkdir()
+    image = directory.with_suffix(".v")
+    subprocess.run(["vips", "gaussnoise", image, "8000", "6000", "--sigma", "4", "--seed", "1"], check=True)
+    subprocess.run(["vips", "dzsave", image, directory / "a"], check=True)
+    image.unlink()
+    paths = sorted((path for path in (directory / "a_files").rglob("*") if path.is_file()), key=str)
+    return hashlib.sha256(b"".join(hashlib.sha256(path.read_bytes()).digest() for path in paths)).hexdigest()
+
+
+def create_ome_zarr(directory: Path) -> str:
+    """Return the digest that the example must print."""
+    pixels = np.random.default_rng(1).integers(1, 256, (3, 1536, 2048), dtype=np.uint8)
+    axes = [{"name": "c", "type": "channel"}, {"name": "y", "type": "space"}, {"name": "x", "type": "space"}]
+    datasets = [
+        {"path": str(level), "coordinateTransformations": [{"type": "scale", "scale": [1, 2**level, 2**level]}]}
+        for level in range(3)
+    ]
+    attributes = {"ome": {"version": "0.5", "multiscales": [{"axes": axes, "datasets": datasets}]}}
+    group = zarr.create_group(directory / "b.zarr", attributes=attributes)
+    for level in range(3):
+        data = pixels[:, :: 2**level, :: 2**level]
+        group.create_array(str(level), data=data, chunks=(1, 96, 96), dimension_names=["c", "y", "x"])
+    return hashlib.sha256(pixels.data).hexdigest()
+
+
+def wait_until(is_done: Callable[[], bool], job: subprocess.Popen[bytes]) -> None:
+    deadline = time.monotonic() + TIMEOUT
+    while not is_done():
+        assert job.poll() is None and time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def test_waiting_job_reads_each_slide_whole(cluster: Cluster, tmp_path: Path) -> None:
+    expected = {
+        f"site/a_files/ {create_pyramid(tmp_path / 'pyramid')}",
+        f"site/b.zarr/ {create_ome_zarr(tmp_path / 'ome')}",
+    }
+    client = cluster.create_bucket()
+    keys = json.loads((cluster.directory / "cluster.json").read_text())
+    endpoints = ",".join(client.endpoints)
+    environment = os.environ | {
+        "AWS_ENDPOINT_URL": endpoints,
+        "AWS_ACCESS_KEY_ID": keys["access_key"],
+        "AWS_SECRET_ACCESS_KEY": keys["secret_key"],
+        "STRIPESEAL_ACCESS_KEY": keys["access_key"],
+        "STRIPESEAL_SECRET_KEY": keys["secret_key"],
+    }
+
+    def start_upload(name: str) -> subprocess.Popen[bytes]:
+        arguments = ["upload", "--endpoint", endpoints, str(tmp_path / name), f"{client.bucket}/site"]
+        return subprocess.Popen([os.environ.get("STRIPESEAL", "stripeseal"), *arguments], env=environment)
+
+    cursor_file, output_file = tmp_path / "cursor", tmp_path / "output"
+    command = [sys.executable, str(EXAMPLE), client.bucket, str(cursor_file)]
+    with output_file.open("w") as output, subprocess.Popen(command, env=environment, stdout=output) as job:
+        try:
+            wait_until(cursor_file.exists, job)
+            nodes = json.loads(cluster.run_command("status", "--json"))["nodes"]
+            leader_id = max(nodes, key=lambda node: node["leader_count"])["id"]
+            feed = client.follow_changes(cursor="now", idle_timeout=TIMEOUT)
+            with start_upload("pyramid") as first:
+                next(feed)
+                os.kill(cluster.get_node(leader_id - 1)["pid"], signal.SIGKILL)
+                with start_upload("ome") as second:
+                    assert first.wait(TIMEOUT) == second.wait(TIMEOUT) == 0
+            wait_until(lambda: expected <= set(output_file.read_text().splitlines()), job)
+        finally:
+            job.kill()
+    assert set(output_file.read_text().splitlines()) == expected
