@@ -116,6 +116,8 @@ type leaderCall struct {
 	answer *leaderResponse
 	status protocol.Status
 	reason string
+	// hasRefusal means that a node has given a reason, which says more than the silence of another.
+	hasRefusal bool
 }
 
 func (c *leaderCall) getElapsedTime() time.Duration { return c.scheduler.Now() - c.startedAt }
@@ -140,7 +142,9 @@ func (c *leaderCall) callThroughRelay(ctx context.Context) {
 	c.request.UnreachableAddress, c.needsRelay = c.leader, false
 	address := c.chooseAddress(c.known, c.relayNumber)
 	if address == c.leader || !c.isResponsive(c.known, address) {
-		c.reason = address + " does not answer"
+		if !c.hasRefusal {
+			c.reason = address + " does not answer"
+		}
 		c.backOff(pingBackoffDivisor)
 		return
 	}
@@ -175,7 +179,7 @@ func (c *leaderCall) sendRequest(ctx context.Context, address string, isDirect b
 	case response.Status == protocol.StatusInterrupted:
 		c.status = response.Status
 	}
-	c.reason = cmp.Or(response.Message, c.reason)
+	c.reason, c.hasRefusal = cmp.Or(response.Message, c.reason), c.hasRefusal || response.Message != ""
 	return response, err
 }
 

@@ -51,7 +51,7 @@ var expectedEvents = []string{
 
 // TestMain trades memory for fewer collections, which otherwise take half of the CPU time.
 func TestMain(m *testing.M) {
-	const memoryLimitPerCore = 1536 << 20
+	const memoryLimitPerCore = 768 << 20
 	debug.SetGCPercent(400)
 	debug.SetMemoryLimit(int64(max(runtime.GOMAXPROCS(0), 8)) * memoryLimitPerCore)
 	os.Exit(m.Run())
