@@ -156,8 +156,12 @@ func TestMetricsNeedACredentialAndCoverTheAlerts(t *testing.T) {
 		waitForStatusCode(t, http.StatusUnauthorized, tlsConfig, url)
 		waitForStatusCode(t, http.StatusUnauthorized, tlsConfig, url, "", "")
 		waitForStatusCode(t, http.StatusUnauthorized, tlsConfig, url, monitorKeys[0], readerKeys[1])
-		waitForStatusCode(t, http.StatusForbidden, tlsConfig, url, readerKeys...)
-		waitForStatusCode(t, http.StatusForbidden, tlsConfig, url, scopedKeys...)
+		deniedStatus := http.StatusForbidden
+		if path == "" {
+			deniedStatus = http.StatusUnauthorized // The browser then asks again.
+		}
+		requireSubstring(t, waitForStatusCode(t, deniedStatus, tlsConfig, url, readerKeys...), "needs the verb monitor")
+		requireSubstring(t, waitForStatusCode(t, deniedStatus, tlsConfig, url, scopedKeys...), "needs the verb monitor")
 		output += waitForStatusCode(t, http.StatusOK, tlsConfig, url, monitorKeys...)
 	}
 	for _, member := range cluster.Nodes {

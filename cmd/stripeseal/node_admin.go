@@ -22,9 +22,23 @@ func (s *nodeSelection) changeNode(ctx context.Context, request control.AdminReq
 	return nil
 }
 
-type nodeDrainCommand struct{ nodeSelection }
+type nodeDrainCommand struct {
+	nodeSelection
+	IsConfirmed bool `name:"yes" help:"Do not ask before a drain that leaves the other nodes nearly full."`
+}
 
 func (c *nodeDrainCommand) Run(ctx context.Context) error {
+	if !c.IsConfirmed {
+		current, err := c.getStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if warning := current.CheckDrainSpace(c.ID); warning != nil {
+			if err := askConfirmation(ctx, warning.Error(), "drain"); err != nil {
+				return err
+			}
+		}
+	}
 	return c.changeNode(ctx, control.AdminRequest{Action: control.DrainNode}, "is draining; status shows its progress")
 }
 

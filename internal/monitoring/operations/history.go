@@ -14,7 +14,9 @@ import (
 const (
 	historySpan    = 24 * time.Hour
 	sampleInterval = 5 * time.Minute
-	maxClockSkew   = time.Minute
+	// firstSampleDelay lets a restarted cluster elect its leaders.
+	firstSampleDelay = time.Minute
+	maxClockSkew     = time.Minute
 	// historyResolution bounds the sample count: neighbors are this fraction of the span apart.
 	historyResolution = 128
 )
@@ -47,6 +49,8 @@ func (s sample) isOutsideSpan(now time.Time) bool {
 type history struct {
 	mutex   sync.Mutex
 	samples []sample
+	// usage has the samples of the last usageSpan, the oldest first.
+	usage []status.UsageSample
 }
 
 // addSample reports whether latest is a further sample, and has not merely replaced the last one.
@@ -71,7 +75,7 @@ func (h *history) listSamples() []sample {
 
 // recordHistory samples only on the members of the control group, because each sample calls every node.
 func (s *Service) recordHistory(node *Node) {
-	for range time.Tick(sampleInterval) {
+	for time.Sleep(firstSampleDelay); ; time.Sleep(sampleInterval) {
 		if slices.Contains(node.Maps.GetMap().Control.Nodes, node.ID) {
 			s.getStatus()
 		}

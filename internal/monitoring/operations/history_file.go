@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/storage/device"
 )
 
@@ -21,6 +22,8 @@ const (
 type historyFile struct {
 	Version int      `json:"version"`
 	Samples []sample `json:"samples"`
+	// Usage is ignored, and not saved again, by version 2.1.
+	Usage []status.UsageSample `json:"usage,omitempty"`
 }
 
 // load puts the saved samples before those in memory.
@@ -40,12 +43,12 @@ func (h *history) load(ssd device.Disk) error {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.samples = slices.Concat(saved.Samples, h.samples)
+	h.samples, h.usage = slices.Concat(saved.Samples, h.samples), slices.Concat(saved.Usage, h.usage)
 	return nil
 }
 
 func (h *history) save(ssd device.Disk) error {
-	content, err := json.Marshal(historyFile{historyFileVersion, h.listSamples()})
+	content, err := json.Marshal(historyFile{historyFileVersion, h.listSamples(), h.listUsage()})
 	if err != nil {
 		return err
 	}

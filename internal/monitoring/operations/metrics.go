@@ -150,6 +150,12 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 		output.writeGauge("cluster_bucket_bytes", "Contents of the objects of a bucket.", float64(bucket.Bytes), "bucket", bucket.Name)
 		output.writeGauge("cluster_bucket_quota_ratio", "Used share of a bucket's quota, or 0.", bucket.GetQuotaRatio(), "bucket", bucket.Name)
 	}
+	if current.Forecast != nil && current.Forecast.DaysUntilFull != nil {
+		output.writeGauge("cluster_days_until_full", "Days until puts are refused, at the growth of up to a week.", *current.Forecast.DaysUntilFull)
+	}
+	if current.UploadBytes != nil {
+		output.writeGauge("cluster_upload_bytes", "Parts of open uploads, and part tables.", float64(*current.UploadBytes))
+	}
 	if current.AuditLogBytes != nil {
 		output.writeGauge("cluster_audit_log_bytes", "Size of the audit log.", float64(*current.AuditLogBytes))
 	}

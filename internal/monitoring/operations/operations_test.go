@@ -1,8 +1,10 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/storage/device"
 )
 
 func newTestSample(minute int, logicalBytes, sealBytes, compactionBytes int64) sample {
@@ -109,5 +112,30 @@ func TestPageCountsTheDrivesWithAnUnknownLife(t *testing.T) {
 	}}, nil, nil, 1)
 	if err != nil || !strings.Contains(string(page), "unknown for 3 drives") {
 		t.Errorf("error is %v, and the page is:\n%s", err, page)
+	}
+}
+
+func TestEveryCauseHasAColor(t *testing.T) {
+	for cause := range device.CauseCount {
+		if !regexp.MustCompile(`\.` + cause.String() + `\b[^{]*\{ background`).MatchString(pageStyle) {
+			t.Errorf("page.css has no background for the cause %v", cause)
+		}
+	}
+}
+
+func TestUsageHistoryIsSavedAndCoversAWeek(t *testing.T) {
+	var recorded, loaded history
+	now, ssd := time.Unix(0, 0), device.NewDirectory(t.TempDir(), device.Options{})
+	for ; now.Unix() < int64(3*usageSpan.Seconds()); now = now.Add(sampleInterval) {
+		recorded.addUsage(status.UsageSample{Time: now})
+	}
+	if err := errors.Join(recorded.save(ssd), loaded.load(ssd)); err != nil {
+		t.Fatal(err)
+	}
+	if age := now.Sub(loaded.findOldestUsage(now).Time); age > usageSpan || age < usageSpan-usageInterval || len(loaded.usage) > 100 {
+		t.Errorf("the oldest of %d samples is %v old, expected a week", len(loaded.usage), age)
+	}
+	if stale := loaded.findOldestUsage(now.Add(2 * usageSpan)); stale != nil {
+		t.Errorf("a sample of %v is used two weeks later", stale.Time)
 	}
 }

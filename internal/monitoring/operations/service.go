@@ -78,6 +78,7 @@ type Service struct {
 	isStopping    atomic.Bool
 	requestCounts requestCounts
 	history       history
+	latencies     *latency.Window
 	// historyChanges has an element while history has a sample to save.
 	historyChanges chan struct{}
 	getStatus      func() *status.Status
@@ -86,7 +87,7 @@ type Service struct {
 
 // NewService returns a Service that is live, but not ready until Attach.
 func NewService(config Config) *Service {
-	s := &Service{ServeMux: http.NewServeMux(), config: config, historyChanges: make(chan struct{}, 1)}
+	s := &Service{ServeMux: http.NewServeMux(), config: config, latencies: latency.StartWindow(), historyChanges: make(chan struct{}, 1)}
 	s.getStatus, s.reachesPeer = cacheResult(s.collectStatus), cacheResult(s.pingPeers)
 	nodeRegistry, clusterRegistry := prometheus.NewRegistry(), prometheus.NewRegistry()
 	nodeRegistry.MustRegister(collectorFunc(s.collectNodeMetrics), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -94,9 +95,10 @@ func NewService(config Config) *Service {
 	clusterRegistry.MustRegister(collectorFunc(func(output metricWriter) { collectClusterMetrics(output, s.getStatus()) }))
 	s.HandleFunc(s3.ExtraPathPrefix+"live", func(writer http.ResponseWriter, _ *http.Request) { writeProbeResult(writer, true) })
 	s.HandleFunc(s3.ExtraPathPrefix+"ready", func(writer http.ResponseWriter, _ *http.Request) { writeProbeResult(writer, s.isReady()) })
-	s.Handle(s3.ExtraPathPrefix+"metrics", s.requireCredential(promhttp.HandlerFor(nodeRegistry, promhttp.HandlerOpts{})))
-	s.Handle(s3.ExtraPathPrefix+"metrics/cluster", s.requireCredential(promhttp.HandlerFor(clusterRegistry, promhttp.HandlerOpts{})))
-	s.Handle(s3.ExtraPathPrefix+"{$}", s.requireCredential(http.HandlerFunc(s.serveStatusPage)))
+	s.Handle(s3.ExtraPathPrefix+"metrics", s.requireCredential(http.StatusForbidden, promhttp.HandlerFor(nodeRegistry, promhttp.HandlerOpts{})))
+	s.Handle(s3.ExtraPathPrefix+"metrics/cluster", s.requireCredential(http.StatusForbidden, promhttp.HandlerFor(clusterRegistry, promhttp.HandlerOpts{})))
+	// After a 403, a browser would keep sending the same credential without asking for another.
+	s.Handle(s3.ExtraPathPrefix+"{$}", s.requireCredential(http.StatusUnauthorized, http.HandlerFunc(s.serveStatusPage)))
 	rpc.HandleJSON(config.Server, rpc.MethodGetMetricHistory, func(string, struct{}) ([]sample, error) { return s.history.listSamples(), nil })
 	return s
 }
@@ -132,6 +134,9 @@ func (s *Service) collectStatus() *status.Status {
 	current := status.Collect(context.Background(), sched.Real{}, s.config.Transport, []string{node.Maps.GetMap().GetNode(node.ID).Address})
 	if !current.HasAmplification() {
 		return current
+	}
+	if current.HasTileTotals {
+		s.history.addUsage(current.GetUsageSample())
 	}
 	isAppended := s.history.addSample(newSample(current, time.Now()))
 	if isAppended {
@@ -175,8 +180,8 @@ func (s *Service) pingPeers() bool {
 }
 
 // requireCredential admits a request whose basic authentication is the access key and the secret
-// key of a cluster-wide credential with the verb monitor or admin.
-func (s *Service) requireCredential(handler http.Handler) http.Handler {
+// key of a cluster-wide credential with the verb monitor or admin. Any other known credential gets deniedStatus.
+func (s *Service) requireCredential(deniedStatus int, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Cache-Control", "no-store")
 		node := s.node.Load()
@@ -186,14 +191,17 @@ func (s *Service) requireCredential(handler http.Handler) http.Handler {
 		}
 		accessKey, secretKey, _ := request.BasicAuth()
 		credential, exists := node.Maps.GetMap().Credentials[accessKey]
+		deny := func(message string, code int) {
+			writer.Header().Set("WWW-Authenticate", `Basic realm="Stripeseal"`)
+			http.Error(writer, message, code)
+		}
 		switch {
 		case !exists || subtle.ConstantTimeCompare([]byte(secretKey), []byte(credential.SecretKey)) != 1:
-			writer.Header().Set("WWW-Authenticate", `Basic realm="Stripeseal"`)
-			http.Error(writer, "basic authentication with an access key and its secret key is required", http.StatusUnauthorized)
+			deny("basic authentication with an access key and its secret key is required", http.StatusUnauthorized)
 		case credential.IsExpired(s.config.GetTime):
-			http.Error(writer, "the credential has expired", http.StatusForbidden)
+			deny("the credential has expired", deniedStatus)
 		case !credential.Allows(clustermap.VerbMonitor, "", "") && !credential.Allows(clustermap.VerbAdmin, "", ""):
-			http.Error(writer, "the credential needs the verb monitor or admin, without a bucket or prefix", http.StatusForbidden)
+			deny("the credential needs the verb monitor or admin, without a bucket or prefix", deniedStatus)
 		default:
 			handler.ServeHTTP(writer, request)
 		}

@@ -32,14 +32,38 @@ func (s *Status) GetCapacity() (capacity Capacity) {
 	return capacity
 }
 
+func (s *Status) listMembers() []clustermap.Node {
+	members := make([]clustermap.Node, len(s.Nodes))
+	for index := range s.Nodes {
+		members[index] = s.Nodes[index].Node
+	}
+	return members
+}
+
+// getUsableBytes returns the part of capacity that stripes can fill.
+func (s *Status) getUsableBytes(capacity Capacity) int64 {
+	return int64(float64(capacity.SizeBytes) * stripe.NewGroups(s.listMembers()).GetUsableShare())
+}
+
+// estimateCapacity is GetCapacity with the map's figures for the nodes that do not answer.
+func (s *Status) estimateCapacity() Capacity {
+	capacity := s.GetCapacity()
+	for _, node := range s.Nodes {
+		if !node.IsUnresponsive() || node.isLost() {
+			continue
+		}
+		capacity.UsedBytes += node.CapacityBytes / 100 * int64(node.FillPercent)
+		if !node.IsDraining {
+			capacity.SizeBytes += node.CapacityBytes
+		}
+	}
+	return capacity
+}
+
 func (s *Status) addCapacityWarnings() {
 	capacity := s.GetCapacity()
 	usedBytes, sizeBytes := capacity.UsedBytes, capacity.SizeBytes
-	nodes := make([]clustermap.Node, len(s.Nodes))
-	for index := range s.Nodes {
-		nodes[index] = s.Nodes[index].Node
-	}
-	usableBytes := int64(float64(sizeBytes) * stripe.NewGroups(nodes).GetUsableShare())
+	usableBytes := s.getUsableBytes(capacity)
 	if float64(usableBytes) < minUsableShare*float64(sizeBytes) {
 		s.addWarning("stripes can fill only %s of the capacity disks, because a node holds one chunk of each; spread the disks more evenly, or add large nodes", FormatPercent(usableBytes, sizeBytes))
 	}

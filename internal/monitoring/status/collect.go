@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"stripeseal/internal/base/latency"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
@@ -77,10 +78,13 @@ type NodeReport struct {
 	// DeviceInfos is indexed like NodeCounters.Devices.
 	DeviceInfos []DeviceInfo `json:"device_infos"`
 	// SetAside is described at Node.
-	SetAside             []string      `json:"set_aside,omitempty"`
-	JournalUsedBytes     int64         `json:"journal_used_bytes"`
-	JournalCapacityBytes int64         `json:"journal_capacity_bytes"`
-	Certificates         []Certificate `json:"certificates,omitempty"`
+	SetAside             []string        `json:"set_aside,omitempty"`
+	JournalUsedBytes     int64           `json:"journal_used_bytes"`
+	JournalCapacityBytes int64           `json:"journal_capacity_bytes"`
+	Certificates         []Certificate   `json:"certificates,omitempty"`
+	Latency              latency.Summary `json:"latency,omitzero"`
+	// OldestUsage is nil unless the node has a sample of the last week.
+	OldestUsage *UsageSample `json:"oldest_usage,omitempty"`
 	// ClockError is clock.Reading.LocalError.
 	ClockError time.Duration `json:"clock_error,omitempty"`
 	Time       clock.Report  `json:"time,omitzero"`

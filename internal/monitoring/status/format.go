@@ -119,6 +119,9 @@ func (s *Status) PrintSummary(output io.Writer) error {
 	}
 	printRow(table, s.HasTileTotals, "Index checkpoints", "%v, at most %.0f s behind%s",
 		bytesize.Size(s.CheckpointBytes), s.CheckpointLagSeconds, degradedNote)
+	capacity := s.GetCapacity()
+	fmt.Fprintf(table, "Capacity:\t%s of %v\n", FormatPercent(capacity.UsedBytes, capacity.SizeBytes), bytesize.Size(capacity.SizeBytes))
+	fmt.Fprintf(table, "Time until full:\t%s (%s)\n", s.Forecast.FormatTimeUntilFull(), s.Forecast.FormatGrowth())
 	s.printTraffic(table)
 	if progress := s.FormatRebalance(); progress != "" {
 		fmt.Fprintf(table, "Rebalance:\t%s\n", progress)
@@ -131,12 +134,13 @@ func (s *Status) PrintSummary(output io.Writer) error {
 		fmt.Fprintf(table, "Audit log:\t%v\n", bytesize.Size(*s.AuditLogBytes))
 	}
 	s.printBuckets(table)
-	fmt.Fprintln(table, "\nID\tADDRESS\tRACK\tSTATE\tLEADERS\tREPLICAS\tJOURNAL\tCAPACITY\tVERSION\tNOTES")
+	fmt.Fprintln(table, "\nID\tADDRESS\tRACK\tSTATE\tLEADERS\tREPLICAS\tJOURNAL\tCAPACITY\tGET P99\tPUT P99\tCOMMIT P99\tVERSION\tNOTES")
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
 		usedBytes, sizeBytes := node.GetCapacityUsage()
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", node.ID, escapeText(node.Address), cmp.Or(escapeText(node.Rack), "-"), node.State, node.LeaderCount, node.ReplicaCount,
-			FormatPercent(node.JournalUsedBytes, node.JournalCapacityBytes), FormatPercent(usedBytes, sizeBytes), cmp.Or(escapeText(node.Version), "-"), escapeText(s.FormatNotes(node)))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%v\t%v\t%v\t%s\t%s\n", node.ID, escapeText(node.Address), cmp.Or(escapeText(node.Rack), "-"), node.State, node.LeaderCount, node.ReplicaCount,
+			FormatPercent(node.JournalUsedBytes, node.JournalCapacityBytes), FormatPercent(usedBytes, sizeBytes),
+			node.Latency.Get, node.Latency.Put, node.Latency.Commit, cmp.Or(escapeText(node.Version), "-"), escapeText(s.FormatNotes(node)))
 	}
 	return table.Flush()
 }
@@ -177,7 +181,7 @@ func (s *Status) FormatNotes(node *Node) string {
 	if node.IsDrained {
 		notes = append(notes, "drained")
 	} else if node.IsDraining {
-		notes = append(notes, fmt.Sprintf("draining, %d replicas and %d chunks left", node.ReplicaCount, node.DrainingChunkCount))
+		notes = append(notes, node.formatDrainProgress())
 	}
 	for _, drive := range node.Devices {
 		if drive.Failure != "" {

@@ -5,6 +5,7 @@ package status
 import (
 	"time"
 
+	"stripeseal/internal/base/latency"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
 )
@@ -126,6 +127,8 @@ type Status struct {
 	// UploadBytes is the part of LiveBytes that is in no object: open uploads, pieces that are not collected yet, and
 	// the part tables of large objects. It is nil if unknown.
 	UploadBytes *int64 `json:"upload_bytes"`
+	// Forecast is nil without HasTileTotals, and in a cluster's first minutes.
+	Forecast *Forecast `json:"forecast"`
 
 	Nodes []Node `json:"nodes"`
 }
@@ -162,9 +165,10 @@ type Node struct {
 	// DrainingChunkCount is the number of chunks that remain on a draining node.
 	DrainingChunkCount int `json:"draining_chunk_count"`
 	// IsDrained reports a draining node that holds no replica and no chunk.
-	IsDrained            bool  `json:"is_drained"`
-	JournalUsedBytes     int64 `json:"journal_used_bytes"`
-	JournalCapacityBytes int64 `json:"journal_capacity_bytes"`
+	IsDrained            bool            `json:"is_drained"`
+	JournalUsedBytes     int64           `json:"journal_used_bytes"`
+	JournalCapacityBytes int64           `json:"journal_capacity_bytes"`
+	Latency              latency.Summary `json:"latency"`
 	// SSDFill is empty if the SSD has space.
 	SSDFill SSDFill `json:"ssd_fill,omitempty"`
 	// ClockErrorSeconds is how far the node's clock is ahead of the cluster time, or behind if negative. It is 0 within half a second.

@@ -72,5 +72,5 @@ func (s *Status) ListNextSteps() (steps []string) {
 	}
 	addNodeStep(func(node *Node) bool { return node.Refusal != "" }, "Remove the cause of the refusals on %s. Clients can retry the refused writes.")
 	addNodeStep((*Node).hasWornDevice, "Replace the worn drives of %s, one node at a time. `stripeseal wear` lists them first.")
-	return steps
+	return append(steps, s.listDrainSteps()...)
 }

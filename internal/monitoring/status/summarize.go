@@ -51,6 +51,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	summary.KnownTotals = v.findKnownTotals(records)
 	summary.SlideRecordCount = v.countSlideRecords(summary.KnownTotals)
 	summary.computeAmplification()
+	summary.addForecast(v.nodes)
 	return summary
 }
 
@@ -63,7 +64,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 		s.IndexBytes += report.IndexBytes
 		node.ClockErrorSeconds = report.ClockError.Seconds()
 		node.SetAside, node.AuditFailure, node.SSDFill = report.SetAside, report.AuditFailure, report.SSDFill
-		node.Certificates = report.Certificates
+		node.Certificates, node.Latency = report.Certificates, report.Latency
 		node.Program, node.Refusal = report.Program, report.Refusal
 	}
 	for index, counters := range record.GetTotals() {

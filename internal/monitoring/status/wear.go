@@ -68,6 +68,12 @@ func (d *Device) FormatLife() string {
 		return "-"
 	case days == 0:
 		return "none"
+	}
+	return formatDays(d.getLifeDays())
+}
+
+func formatDays(days float64) string {
+	switch {
 	case days >= maxLifeDays:
 		return "over 1000 years"
 	case days >= daysPerYear:
