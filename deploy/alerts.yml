@@ -141,6 +141,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The bucket {{ $labels.bucket }} uses {{ $value | humanizePercentage }} of its quota."
+      - alert: StripesealBackupLagging
+        expr: max by (job, bucket, prefix) (stripeseal_cluster_replication_lag_seconds) > 300
+        labels: {severity: critical}
+        annotations:
+          summary: "The backup of {{ $labels.bucket }} is over 5 minutes behind its source, or not complete yet."
+      - alert: StripesealBackupSuspended
+        expr: max by (job, bucket, prefix) (stripeseal_cluster_replication_suspended) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The source of the backup {{ $labels.bucket }} may have lost data, so its deletes are not copied."
       - alert: StripesealDriveWorn
         expr: max by (job, kind) (stripeseal_cluster_max_wear_ratio) > 0.8
         labels: {severity: warning}

@@ -16,9 +16,11 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tlsconfig"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/testing/clustertest"
 	"stripeseal/internal/tools/command"
 	"stripeseal/internal/tools/localcluster"
+	"stripeseal/internal/transport/protocol"
 )
 
 func readText(t *testing.T, path string) string {
@@ -134,6 +136,12 @@ func startLoadedCluster(t *testing.T, keyPrefix string) *localcluster.Cluster {
 	}
 	for _, result := range connection.Upload(t.Context(), "slides", tiles) {
 		requireNoError(t, result.Err)
+	}
+	follower := clustermap.Follower{FollowerName: clustermap.FollowerName{Bucket: "slides", Partition: 1, PartitionCount: 1}, Owner: "test", Sequence: 1}
+	follower.Progress.IncompleteSlides = []clustermap.IncompleteSlide{{Slide: keyPrefix}}
+	for _, isClaim := range []bool{true, false} {
+		_, err = connection.UpdateFollower(t.Context(), protocol.FollowerRequest{Follower: follower, IsClaim: isClaim})
+		requireNoError(t, err)
 	}
 	return cluster
 }

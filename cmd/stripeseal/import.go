@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -41,6 +42,8 @@ type sourceFlags struct {
 	OverwriteNewer  bool               `help:"Replace tiles that are newer than the source's."`
 	Delete          bool               `help:"After a complete copy, delete the tiles that the source lacks. Implies --overwrite-newer."`
 	OpaqueETags     bool               `name:"opaque-etags" help:"Accept content whose MD5 differs from an ETag that looks like one."`
+	Follow          bool               `help:"Keep copying the changes of a Stripeseal source until stopped, and report the lag in the destination's status."`
+	FollowInterval  time.Duration      `default:"5s" help:"With --follow: the time between two copies. A longer one writes fuller stripes."`
 	DryRun          bool               `help:"Print the keys that would be copied or deleted, and change nothing."`
 }
 
@@ -51,7 +54,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 		}
 		return c.importBucket(ctx, location)
 	}
-	if len(c.SourceEndpoints) > 0 || c.Partition.Count > 0 || c.PartitionDepth != 0 || c.OverwriteNewer || c.Delete || c.OpaqueETags || c.DryRun {
+	if len(c.SourceEndpoints) > 0 || c.Partition.Count > 0 || c.PartitionDepth != 0 || c.OverwriteNewer || c.Delete || c.OpaqueETags || c.DryRun || c.Follow {
 		return fmt.Errorf("the source %q is a directory, but a flag is for a source of the form s3://BUCKET[/PREFIX]", c.Source)
 	}
 	return c.runTransfer(ctx, progress.Words{Verb: "imported", Noun: "files"}, func(connection *client.Client, observer progress.Observer) (progress.Summary, error) {
@@ -83,9 +86,25 @@ func (c *importCommand) importBucket(ctx context.Context, location string) (err 
 		words.Verb = "dry run: imported"
 		job.OnDryRun = func(action, key string) { fmt.Printf("%s %q\n", action, key) }
 	}
+	if c.Follow {
+		return c.followBucket(ctx, job)
+	}
 	return c.runTransfer(ctx, words, func(connection *client.Client, observer progress.Observer) (progress.Summary, error) {
 		return transfer.ImportBucket(ctx, connection, job, observer)
 	})
+}
+
+func (c *importCommand) followBucket(ctx context.Context, job transfer.BucketImport) error {
+	connection, err := c.dialForTransfer(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	err = transfer.FollowBucket(ctx, connection, transfer.Follow{BucketImport: job, Interval: c.FollowInterval, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))})
+	if err != nil {
+		return errors.New(progress.ReplaceControls(err.Error()))
+	}
+	return nil
 }
 
 func (f *sourceFlags) openBucket(name string) (_ *s3client.Bucket, err error) {

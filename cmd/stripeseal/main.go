@@ -13,6 +13,7 @@ type commandLine struct {
 	Wear       wearCommand       `cmd:"" help:"Show the bytes written to and read from each drive."`
 	Upload     command.Upload    `cmd:"" help:"Upload and complete a scanner's slides through the S3 port."`
 	Import     importCommand     `cmd:"" help:"Copy a directory tree, or a bucket of another S3 store, into a bucket."`
+	Backup     backupCommand     `cmd:"" help:"Fail over to a backup that import --follow keeps, or reset it."`
 	Export     exportCommand     `cmd:"" help:"Copy a bucket or prefix to a directory."`
 	Changes    changesCommand    `cmd:"" help:"Show which slides are present, and which change, are completed or are deleted."`
 	Delete     deleteCommand     `cmd:"" help:"Delete a study, a directory or all tiles of a bucket."`

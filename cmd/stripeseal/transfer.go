@@ -12,14 +12,18 @@ import (
 // for which replicas deduplicate the client's own retries.
 const transferTimeout = 20 * time.Second
 
-// runTransfer prints the progress, the failures and the summary of copyTree.
-func (f *connectionFlags) runTransfer(ctx context.Context, words progress.Words, copyTree func(*client.Client, progress.Observer) (progress.Summary, error)) error {
+func (f *connectionFlags) dialForTransfer(ctx context.Context) (*client.Client, error) {
 	config, err := f.getClientConfig()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	config.Timeout = transferTimeout
-	connection, err := client.Dial(ctx, config)
+	return client.Dial(ctx, config)
+}
+
+// runTransfer prints the progress, the failures and the summary of copyTree.
+func (f *connectionFlags) runTransfer(ctx context.Context, words progress.Words, copyTree func(*client.Client, progress.Observer) (progress.Summary, error)) error {
+	connection, err := f.dialForTransfer(ctx)
 	if err != nil {
 		return err
 	}

@@ -53,6 +53,7 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 	} else {
 		report.Control, report.Shards, report.Groups = n.Agent.GetControlReport(), n.Shards.GetReports(request.Stopped...), n.application.getGroupReports()
 		report.Refusal, report.FollowedLeaders = n.Shards.GetRefusal(), n.Host.ListFollowedLeaders()
+		report.Followers = n.Agent.ListFollowers()
 		report.SSDFill = n.config.measureSSDFill(usage)
 	}
 	if len(request.Stopped) > 0 {

@@ -103,3 +103,21 @@ tests:
         exp_alerts:
           - exp_labels: {job: cluster, bucket: site-a, severity: warning}
             exp_annotations: {summary: The bucket site-a uses 80% of its quota.}
+  - name: a backup that lags, was never complete, or is suspended
+    interval: 1m
+    input_series:
+      - {series: 'stripeseal_cluster_replication_lag_seconds{job="cluster", bucket="slides"}', values: 300 301 Inf}
+      - {series: 'stripeseal_cluster_replication_suspended{job="cluster", bucket="slides"}', values: 0 1}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: StripesealBackupLagging}
+      - {eval_time: 0m, alertname: StripesealBackupSuspended}
+      - eval_time: 2m
+        alertname: StripesealBackupLagging
+        exp_alerts:
+          - exp_labels: {job: cluster, bucket: slides, severity: critical}
+            exp_annotations: {summary: "The backup of slides is over 5 minutes behind its source, or not complete yet."}
+      - eval_time: 1m
+        alertname: StripesealBackupSuspended
+        exp_alerts:
+          - exp_labels: {job: cluster, bucket: slides, severity: critical}
+            exp_annotations: {summary: "The source of the backup slides may have lost data, so its deletes are not copied."}

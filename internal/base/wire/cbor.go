@@ -28,10 +28,11 @@ var (
 	// The size of the input bounds the element counts.
 	cborDecodingOptions = cbor.DecOptions{
 		DupMapKey: cbor.DupMapKeyEnforcedAPF, IndefLength: cbor.IndefLengthForbidden, TagsMd: cbor.TagsForbidden,
-		ByteStringToString: cbor.ByteStringToStringAllowed, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32,
+		ByteStringToString: cbor.ByteStringToStringAllowed, MaxMapPairs: math.MaxInt32,
 	}
-	messageDecoder = buildDecoder(cbor.ExtraDecErrorNone)
-	recordDecoder  = buildDecoder(cbor.ExtraDecErrorUnknownField)
+	messageDecoder = buildDecoder(cbor.ExtraDecErrorNone, math.MaxInt32)
+	boundedDecoder = buildDecoder(cbor.ExtraDecErrorNone, 1024)
+	recordDecoder  = buildDecoder(cbor.ExtraDecErrorUnknownField, math.MaxInt32)
 
 	checkedTypes sync.Map
 )
@@ -43,9 +44,9 @@ func mustBuildMode[Mode any](mode Mode, err error) Mode {
 	return mode
 }
 
-func buildDecoder(extraErrors cbor.ExtraDecErrorCond) cbor.DecMode {
+func buildDecoder(extraErrors cbor.ExtraDecErrorCond, maxArrayLength int) cbor.DecMode {
 	options := cborDecodingOptions
-	options.ExtraReturnErrors = extraErrors
+	options.ExtraReturnErrors, options.MaxArrayElements = extraErrors, maxArrayLength
 	return mustBuildMode(options.DecMode())
 }
 
@@ -101,6 +102,9 @@ func (r *Reader) CBOR(target any) { r.readCBOR(messageDecoder, target) }
 // StrictCBOR is CBOR, but fails on an unknown field. It suits log operations and stored records, where a
 // skipped field would make replicas diverge.
 func (r *Reader) StrictCBOR(target any) { r.readCBOR(recordDecoder, target) }
+
+// BoundedCBOR is CBOR, but fails on an array of over 1,024 elements, which can take far more memory than their encoding.
+func (r *Reader) BoundedCBOR(target any) { r.readCBOR(boundedDecoder, target) }
 
 func (r *Reader) readCBOR(decoder cbor.DecMode, target any) {
 	var err error

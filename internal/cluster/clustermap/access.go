@@ -18,7 +18,8 @@ type Bucket struct {
 	ClosedVersion uint64 `json:"closed_version,omitempty"`
 	Quota         Quota  `json:"quota,omitzero"`
 	// IsQuotaReached makes leaders refuse puts. The control leader sets it from the measured usage.
-	IsQuotaReached bool `json:"is_quota_reached,omitempty"`
+	IsQuotaReached bool   `json:"is_quota_reached,omitempty"`
+	Backup         Backup `json:"backup,omitzero"`
 	// Policy is the committed one. A leader enforces that of LegalHolds.GetPolicy, which is ordered with its writes.
 	Policy DeletionPolicy `json:"policy,omitzero"`
 }

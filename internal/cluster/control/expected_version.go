@@ -99,6 +99,8 @@ func listAdminSubjects(request *AdminRequest) (subjects []string) {
 		}
 	case CreateCredential, RevokeCredential:
 		subjects = append(subjects, "credential "+request.AccessKey)
+	case FailOver, ResetBackup:
+		subjects = append(subjects, "backup "+request.Bucket)
 	case ChangeSettings:
 		subjects = append(subjects, "settings")
 	case StartRebalance, CancelRebalance:

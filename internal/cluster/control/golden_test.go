@@ -33,3 +33,17 @@ func TestGoldenFormats(t *testing.T) {
 	golden.Check(t, "command", mustEncode(t, command{Format: 1, Term: 8, Sequence: 9, Delta: changes, RequestID: protocol.RequestID{10}}))
 	golden.Check(t, "identity", mustEncode(t, Identity{Format: 1, ClusterID: "cluster", NodeID: 1, Incarnation: 2, NeedsBootstrap: true}))
 }
+
+func TestGoldenFollower(t *testing.T) {
+	instant := time.Unix(1e9, 0).UTC()
+	record := followerRecord{ID: 1, BucketCreatedAt: instant, Recoveries: 2, Follower: clustermap.Follower{
+		FollowerName: clustermap.FollowerName{Bucket: "bucket", Prefix: "site/", Partition: 3, PartitionCount: 4},
+		Source:       "source/", Owner: "owner", Sequence: 5, SavedAt: instant,
+		Progress: clustermap.FollowerProgress{
+			Cursor: "cursor", IsComparing: true, CompleteUntil: instant, Deletes: true, Suspension: "suspension",
+			DeleteScans: []clustermap.DeleteScan{{Prefix: "study/", Cursor: "scan"}}, TileCount: 6, PeakTileCount: 7, PeakSince: instant,
+			IncompleteSlides: []clustermap.IncompleteSlide{{Slide: "slide/", ChangedAt: instant}}, HasUnlistedSlidesUntil: instant, FailedTileCount: 8, Error: "error",
+		},
+	}}
+	golden.Check(t, "follower", mustEncode(t, command{Format: 3, Followers: &followerChange{RemovedIDs: []uint32{9}, Saved: &record}}))
+}

@@ -21,6 +21,7 @@ const (
 	kindAccess   = 'a'
 	kindBuckets  = 'b'
 	kindCounters = 'c'
+	kindFollower = 'f'
 	kindHeader   = 'h' // a delta without records
 	kindNode     = 'n'
 	kindPart     = 'p' // a commandPart's Content, as it is
@@ -40,8 +41,9 @@ type command struct {
 	Delta     *delta             `json:"delta,omitempty"`
 	RequestID protocol.RequestID `json:"request_id,omitzero"`
 	Counters  []CounterRecord    `json:"counters,omitempty"`
-	// Part needs feature level 3.
-	Part *commandPart `json:"part,omitempty"`
+	// Part and Followers need feature level 3.
+	Part      *commandPart    `json:"part,omitempty"`
+	Followers *followerChange `json:"followers,omitempty"`
 }
 
 // group is this node's replica of the control group.
@@ -53,6 +55,7 @@ type group struct {
 	state      *state
 	requestIDs []protocol.RequestID
 	counters   counterTable
+	followers  followerTable
 	// parts is the beginning of a command that takes several entries.
 	parts  [][]byte
 	leader *leader
@@ -99,6 +102,7 @@ func (g *group) Load(uint64) ([]replication.PayloadRef, error) {
 	stored := delta{Format: clustermap.Level1}
 	var requestIDs []protocol.RequestID
 	var counters []CounterRecord
+	var followers []followerRecord
 	var parts [][]byte
 	for isValid := iterator.SeekGE(StateSpan.Start); isValid && err == nil; isValid = iterator.Next() {
 		switch value := iterator.Value(); iterator.Key()[1] {
@@ -108,6 +112,8 @@ func (g *group) Load(uint64) ([]replication.PayloadRef, error) {
 			err = appendDecoded(&stored.BucketPages, value)
 		case kindCounters:
 			err = appendDecoded(&counters, value)
+		case kindFollower:
+			err = appendDecoded(&followers, value)
 		case kindHeader:
 			err = json.Unmarshal(value, &stored)
 		case kindNode:
@@ -129,7 +135,7 @@ func (g *group) Load(uint64) ([]replication.PayloadRef, error) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.state, g.requestIDs, g.counters, g.parts = loaded, requestIDs, nil, parts
+	g.state, g.requestIDs, g.counters, g.parts, g.followers = loaded, requestIDs, nil, parts, followers
 	for _, record := range counters {
 		g.counters.set(record)
 	}
@@ -167,6 +173,9 @@ func (g *group) applyCommand(applied *command, batch kv.Batch) error {
 	next, err := g.state.apply(applied.Delta)
 	if err != nil {
 		return err
+	}
+	if applied.Followers != nil {
+		g.followers, err = g.followers.apply(applied.Followers, batch)
 	}
 	store := func(kind byte, id uint32, record any) {
 		value, encodeErr := json.Marshal(record)

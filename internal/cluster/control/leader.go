@@ -108,7 +108,7 @@ func (l *leader) commit(plan func(current *state) (command, error)) error {
 	if entry.Delta != nil && entry.Delta.isEmpty() {
 		entry.Delta = nil
 	}
-	if err != nil || (entry.Delta == nil && len(entry.Counters) == 0) {
+	if err != nil || (entry.Delta == nil && len(entry.Counters) == 0 && entry.Followers == nil) {
 		return err
 	}
 	entry.Format = l.group.getState().Settings.GetLevel()
@@ -200,6 +200,10 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		err = l.finalizeUpgrade(request.Admin.ID, request.Admin.Level)
 	case request.Admin != nil && request.Admin.Action == ConfirmTime:
 		err = l.confirmTime(request.Admin)
+	case request.Admin != nil && (request.Admin.Action == FailOver || request.Admin.Action == ResetBackup):
+		err = l.commitBackupChange(request.Admin)
+	case request.Follower != nil:
+		response.Follower, err = l.commitFollower(request.Follower)
 	case request.Admin != nil:
 		plan := func(current *state) (*delta, error) {
 			if err := l.checkMinorityChange(current, request); err != nil {

@@ -47,16 +47,17 @@ type heartbeat struct {
 
 // leaderRequest has at most one operation. Without any, it is a linearizable read of the map.
 type leaderRequest struct {
-	Format       clustermap.Level        `json:"format"`
-	ClusterID    string                  `json:"cluster_id"`
-	KnownVersion uint64                  `json:"known_version"`
-	Heartbeat    *heartbeat              `json:"heartbeat,omitempty"`
-	Join         *joinRequest            `json:"join,omitempty"`
-	Bucket       *protocol.BucketRequest `json:"bucket,omitempty"`
-	Admin        *AdminRequest           `json:"admin,omitempty"`
-	Split        *splitRequest           `json:"split,omitempty"`
-	Counters     []NodeCounters          `json:"counters,omitempty"`
-	Recovery     *recoveryRequest        `json:"recovery,omitempty"`
+	Format       clustermap.Level          `json:"format"`
+	ClusterID    string                    `json:"cluster_id"`
+	KnownVersion uint64                    `json:"known_version"`
+	Heartbeat    *heartbeat                `json:"heartbeat,omitempty"`
+	Join         *joinRequest              `json:"join,omitempty"`
+	Bucket       *protocol.BucketRequest   `json:"bucket,omitempty"`
+	Admin        *AdminRequest             `json:"admin,omitempty"`
+	Split        *splitRequest             `json:"split,omitempty"`
+	Counters     []NodeCounters            `json:"counters,omitempty"`
+	Recovery     *recoveryRequest          `json:"recovery,omitempty"`
+	Follower     *protocol.FollowerRequest `json:"follower,omitempty"`
 	// HasNodeSecret means that the sender of Admin has authenticated as a node.
 	HasNodeSecret bool `json:"has_node_secret,omitempty"`
 	// RenewedBucket is that of protocol.GetMapRequest.
@@ -78,9 +79,10 @@ type leaderResponse struct {
 	// IsInMinority means that the answer renews no credential lease.
 	IsInMinority bool `json:"is_in_minority,omitempty"`
 	// LeaderAddress is a hint that comes with StatusNotLeader, or empty.
-	LeaderAddress string          `json:"leader_address,omitempty"`
-	Delta         *delta          `json:"delta,omitempty"`
-	Counters      []CounterRecord `json:"counters,omitempty"`
+	LeaderAddress string               `json:"leader_address,omitempty"`
+	Delta         *delta               `json:"delta,omitempty"`
+	Counters      []CounterRecord      `json:"counters,omitempty"`
+	Follower      *clustermap.Follower `json:"follower,omitempty"`
 }
 
 // AdminAction selects what an AdminRequest does.
@@ -100,6 +102,8 @@ const (
 	CancelRebalance  AdminAction = "cancel_rebalance"
 	FinalizeUpgrade  AdminAction = "finalize_upgrade"
 	ConfirmTime      AdminAction = "confirm_time"
+	FailOver         AdminAction = "fail_over"
+	ResetBackup      AdminAction = "reset_backup"
 )
 
 // AutomaticScrubPeriod in AdminRequest.Settings restores the default.
@@ -122,6 +126,8 @@ type AdminRequest struct {
 	HoldTime time.Duration       `json:"hold_time,omitempty"`
 	// Settings has the durations that ChangeSettings replaces.
 	Settings clustermap.Settings `json:"settings,omitzero"`
+	// Bucket is for FailOver and ResetBackup.
+	Bucket string `json:"bucket,omitempty"`
 	// Goal and PlannedBytes are for StartRebalance.
 	Goal         clustermap.RebalanceGoal `json:"goal,omitzero"`
 	PlannedBytes int64                    `json:"planned_bytes,omitempty"`

@@ -11,8 +11,11 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/gateway/viewertoken"
+	"stripeseal/internal/transport/protocol"
 )
 
 // emptyUploadStore supports multipart uploads, and has none.
@@ -36,6 +39,10 @@ func (emptyUploadStore) ListUploads(context.Context, string, client.ListUploadsO
 
 func (emptyUploadStore) FindLostTiles(context.Context, string, []client.Info) (map[string]bool, error) {
 	return nil, nil
+}
+
+func (emptyUploadStore) ListSlideRanges(context.Context, string, []tile.SlideRange) (protocol.SlideRangePage, error) {
+	return protocol.SlideRangePage{}, nil
 }
 
 // accessRule is a request, and the credentials that may send it.
@@ -82,6 +89,7 @@ func listAccessRules(t *testing.T) []accessRule {
 		{"POST /tiles?delete", "", "<Delete><Object><Key>study-10/k</Key></Object></Delete>", "delete", nameScope, false},
 		{"POST /tiles?issue-ticket=" + strings.Repeat("0", callIDLength), "", `["study-10/k"]`, writers + " delete", nameScope, false},
 		{"POST /tiles?compare", "", `["study-10/k", "0"]`, writers, nameScope, false},
+		{"POST /tiles?ranges", "", string(wire.AppendCBOR(nil, []tile.SlideRange{{Prefix: "study-10/"}})), "list", nameScope, false},
 		{"POST /tiles?fence-prefix=study-10/", "", "", writers + " delete", nameScope, false},
 		{"GET /tiles?changes", "&prefix=study-10/", "", "list", nameScope, false},
 		{"GET /tiles?location", "", "", anyVerb, otherNameScope, false},

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // maxReadAttempts limits the retries of a read whose object changes before the response starts.
@@ -19,6 +21,7 @@ const maxReadAttempts = 3
 // ObjectStore is the part of Store for large objects and multipart uploads.
 type ObjectStore interface {
 	FindLostTiles(ctx context.Context, bucket string, infos []client.Info) (map[string]bool, error)
+	ListSlideRanges(ctx context.Context, bucket string, ranges []tile.SlideRange) (protocol.SlideRangePage, error)
 	GetMaxObjectSize() int
 	PutObject(ctx context.Context, bucket string, source client.Object) (client.Info, error)
 	OpenRange(ctx context.Context, bucket string, info client.Info, offset, length int) *client.RangeReader

@@ -73,6 +73,7 @@ var operations = []operation{
 	{bucketResource, http.MethodHead, "", nil, "", nil, (*request).describeBucket},
 	{bucketResource, http.MethodPost, issueTicketParameter, []string{preparePutsParameter}, "", limitTo(maxKeyListSize), (*request).issueTicket},
 	{bucketResource, http.MethodPost, compareParameter, nil, "", limitTo(maxKeyListSize), (*request).compareETags},
+	{bucketResource, http.MethodPost, rangesParameter, nil, "", limitTo(maxRangesSize), (*request).listSlideRanges},
 	{bucketResource, http.MethodPost, fencePrefixParameter, nil, "", nil, (*request).fencePrefix},
 	{bucketResource, http.MethodPost, "delete", ticketParameters, "", limitTo(maxDeleteDocumentSize), (*request).deleteTiles},
 	{bucketResource, http.MethodPut, extractParameter, append([]string{completeParameter}, ticketParameters...), clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},

@@ -111,6 +111,7 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 	output.writeGauge("cluster_shards", "Shards.", float64(current.ShardCount))
 	output.writeGauge("cluster_serving_shards", "Shards that have a leader and a quorum.", float64(current.ServingShardCount))
 	output.writeGauge("cluster_redundant_shards", "Shards with full redundancy.", float64(current.RedundantShardCount))
+	collectBackupMetrics(output, current.Backups)
 	stateCounts := map[clustermap.NodeState]int{clustermap.NodeUp: 0, clustermap.NodeDown: 0, clustermap.NodeLost: 0}
 	drainingChunkCount := 0
 	for _, node := range current.Nodes {

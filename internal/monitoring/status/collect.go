@@ -51,6 +51,8 @@ type NodeReport struct {
 	// Control and Shards are the groups that the node leads.
 	Control *control.GroupReport `json:"control,omitempty"`
 	Shards  []shard.Report       `json:"shards,omitempty"`
+	// Followers is control.Agent.ListFollowers.
+	Followers []clustermap.Follower `json:"followers,omitempty"`
 	// PlannedVoterCount is control.Agent.CountPlannedVoters of the request's Stopped, if it has any and Control is set.
 	PlannedVoterCount *int `json:"planned_voter_count,omitempty"`
 	// PlannedRackVoterCount is control.Agent.CountPlannedRackVoters, if Control is set.

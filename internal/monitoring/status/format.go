@@ -107,6 +107,9 @@ func (s *Status) PrintSummary(output io.Writer) error {
 		rackNote = ", or any one rack"
 	}
 	fmt.Fprintf(table, "Survivable failures:\t%d%s\n", max(0, s.SurvivableFailures), rackNote)
+	for index := range s.Backups {
+		s.Backups[index].PrintDetails(table, maxProblemCount)
+	}
 	if s.LegalHoldCount > 0 {
 		printRow(table, true, "Legal holds", "%s; `stripeseal legal-hold list` shows them", humanize.Comma(int64(s.LegalHoldCount)))
 	}

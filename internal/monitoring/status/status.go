@@ -130,6 +130,11 @@ type Status struct {
 	// Forecast is nil without HasTileTotals, and in a cluster's first minutes.
 	Forecast *Forecast `json:"forecast"`
 
+	// Backups is absent without a control leader. ReplicationLagSeconds is the largest lag of those that follow their
+	// source, and is absent unless each has one.
+	Backups               []Backup `json:"backups,omitempty"`
+	ReplicationLagSeconds *float64 `json:"replication_lag_seconds,omitempty"`
+
 	Nodes []Node `json:"nodes"`
 }
 
@@ -145,7 +150,7 @@ func (s *Status) IsServing() bool {
 func (s *Status) RestoreCounters(earlier Status) {
 	earlier.Health, earlier.Problems, earlier.Warnings, earlier.Nodes = s.Health, s.Problems, s.Warnings, s.Nodes
 	earlier.ControlLeader, earlier.SurvivableFailures, earlier.SurvivesRackLoss = s.ControlLeader, s.SurvivableFailures, s.SurvivesRackLoss
-	earlier.IsFullyRedundant = false
+	earlier.IsFullyRedundant, earlier.Backups, earlier.ReplicationLagSeconds = false, nil, nil
 	earlier.ServingShardCount, earlier.RedundantShardCount, earlier.FullShardCount = 0, 0, 0
 	*s = earlier
 	s.addWarning("the counters are those of %s", s.CountersTime.Format(time.RFC3339))

@@ -47,6 +47,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	summary.checkLeases(v)
 	summary.SurvivesRackLoss = summary.IsFullyRedundant && len(summary.listNodeIDs((*Node).hasDataAndFullSSD)) == 0 && v.survivesRackLoss() && v.survivesFutureRackLoss(summary)
 	summary.addWarnings()
+	summary.addBackups(v, now)
 	summary.checkVerifiedTime(v)
 	summary.KnownTotals = v.findKnownTotals(records)
 	summary.SlideRecordCount = v.countSlideRecords(summary.KnownTotals)

@@ -33,15 +33,12 @@ type recoverySummary struct {
 	isRunning bool
 }
 
-// summarizeRecoveries counts the generations relative to that of the control group, which the child of a split inherits.
 func (l *LogServer) summarizeRecoveries(clusterMap *clustermap.Map) *recoverySummary {
 	if cached := l.recoveries.Load(); cached != nil && cached.mapVersion == clusterMap.Version {
 		return cached
 	}
-	inherited := int64(clusterMap.Control.Recovery.Generation)
-	summary := &recoverySummary{mapVersion: clusterMap.Version, count: inherited<<48 + int64(clustermap.GetGeneration(l.term.Number))<<40}
+	summary := &recoverySummary{mapVersion: clusterMap.Version, count: clusterMap.CountRecoveries() + int64(clustermap.GetGeneration(l.term.Number))<<40}
 	for _, group := range slices.Concat(clusterMap.Shards, clusterMap.PendingShards, []clustermap.Shard{clusterMap.Control}) {
-		summary.count += int64(group.Recovery.Generation) - inherited
 		summary.isRunning = summary.isRunning || group.Recovery.Generation > 0 && !group.Recovery.IsReported
 	}
 	l.recoveries.Store(summary)

@@ -82,6 +82,7 @@ func listMethodRules() []methodRule {
 		{rpc.MethodLogPurge, protocol.PurgeReceipt{Bucket: bucket, Prefix: prefix}, "admin", nameScope},
 		{rpc.MethodListLegalHolds, protocol.ListLegalHoldsRequest{Bucket: bucket, Prefix: []byte(prefix)}, "admin", nameScope},
 		{rpc.MethodListLegalHolds, protocol.ListLegalHoldsRequest{Bucket: bucket, Prefix: []byte(prefix), IsForDelete: true}, "admin delete", nameScope},
+		{rpc.MethodUpdateFollower, newFollowerRequest(bucket, 1, 1), "", bucketScope}, // It needs both write and import.
 		{rpc.MethodFenceBucket, &protocol.FenceBucketRequest{Bucket: bucket}, "admin", bucketScope},
 		{rpc.MethodFenceLegalHolds, &protocol.FenceBucketRequest{Bucket: bucket}, "admin", bucketScope},
 		{rpc.MethodChangeBucket, protocol.BucketRequest{Action: protocol.BucketCreate, Name: bucket}, "admin", bucketScope},

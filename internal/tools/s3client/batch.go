@@ -124,8 +124,9 @@ func (r *countingReader) checkEndMarker(memberEnd int) error {
 }
 
 // ReadBatch reads the objects of listed into contents, which have their sizes. It returns nil headers for
-// each one that it could not read, for any reason, so that a single read finds the cause.
-func (b *Bucket) ReadBatch(ctx context.Context, listed []Entry, contents [][]byte) []*Headers {
+// each one that it could not read, for any reason, so that a single read finds the cause. It accepts a later version of up to
+// maxLaterSize bytes unless that is 0, and then replaces the content, Size and ETag.
+func (b *Bucket) ReadBatch(ctx context.Context, listed []Entry, contents [][]byte, maxLaterSize int) []*Headers {
 	keys, results := make([]string, len(listed)), make([]*Headers, len(listed))
 	for index := range listed {
 		keys[index] = listed[index].Key
@@ -137,6 +138,9 @@ func (b *Bucket) ReadBatch(ctx context.Context, listed []Entry, contents [][]byt
 			if name, isHeader := strings.CutPrefix(record, headerRecordPrefix); isHeader {
 				headers.setHeader(name, value)
 			}
+		}
+		if later := &listed[index]; maxLaterSize > 0 && headers.etag != later.ETag && header.Size <= int64(maxLaterSize) && !multipartETagPattern.MatchString(headers.etag) {
+			later.Size, later.ETag, contents[index] = int(header.Size), headers.etag, make([]byte, header.Size)
 		}
 		if header.Size != int64(listed[index].Size) || headers.checkVersion(listed[index]) != nil {
 			return nil //nolint:nilerr // The later members are still useful.

@@ -153,9 +153,14 @@ func getStatusCode(err error) int {
 // IsDenied reports whether the source has refused a request with the status 403.
 func IsDenied(err error) bool { return getStatusCode(err) == http.StatusForbidden }
 
+func isMisconfigured(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUntrusted || errors.Is(err, http.ErrSchemeMismatch)
+}
+
 // isRetryable takes a failed request. One with the status 200 had a truncated or malformed body.
 func isRetryable(err error) bool {
-	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || errors.Is(err, http.ErrSchemeMismatch) {
+	if isMisconfigured(err) {
 		return false
 	}
 	_, isSent := errors.AsType[*smithyhttp.ResponseError](err)

@@ -23,7 +23,7 @@ import (
 
 const (
 	abortTimeout    = 5 * time.Second
-	maxResponseSize = 1 << 20
+	maxResponseSize = 32 << 20
 )
 
 // EnsureBucket creates the bucket if it does not exist.

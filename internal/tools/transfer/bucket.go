@@ -54,6 +54,11 @@ type bucketImporter struct {
 	requests, objectMemory *semaphore.Weighted
 	// getUnreadable calls listUnreadable once.
 	getUnreadable func() (map[string]*clustermap.LegalHold, error)
+	// maxLaterSize is that of s3client.Bucket.ReadBatch. A follower could otherwise never copy a tile that keeps changing.
+	// The copy gets the listed time, which the round of the later change corrects.
+	maxLaterSize int
+	// onCopied, unless nil, is called concurrently after each write.
+	onCopied func(objectCopy)
 	// failedDeleteCount is the part of progress.Summary.FailureCount that is no failed copy.
 	failedDeleteCount atomic.Int64
 }
@@ -61,14 +66,10 @@ type bucketImporter struct {
 // ImportBucket copies the objects that the destination lacks or has in another version, with their attributes
 // and modification times. A nil error does not imply that progress.Summary.FailureCount is zero.
 func ImportBucket(ctx context.Context, store *client.Client, job BucketImport, observer progress.Observer) (progress.Summary, error) {
-	if job.RequestCount < 1 || job.Partition.Depth < 0 {
-		return progress.Summary{}, fmt.Errorf("the request count is %d and the partition depth %d, expected at least 1 and 0", job.RequestCount, job.Partition.Depth)
+	if err := job.validate(); err != nil {
+		return progress.Summary{}, err
 	}
-	i := &bucketImporter{
-		BucketImport: job, Tracker: progress.Tracker{Observer: observer}, store: store,
-		requests: semaphore.NewWeighted(int64(job.RequestCount)), objectMemory: semaphore.NewWeighted(maxObjectMemory),
-	}
-	i.getUnreadable = sync.OnceValues(func() (map[string]*clustermap.LegalHold, error) { return i.listUnreadable(ctx) })
+	i := newBucketImporter(ctx, store, job, observer)
 	err := i.prepareImport(ctx)
 	if err == nil {
 		err = i.copyObjects(ctx, i.listSource)
@@ -79,6 +80,22 @@ func ImportBucket(ctx context.Context, store *client.Client, job BucketImport, o
 	return i.Summary, cmp.Or(ctx.Err(), err)
 }
 
+func (j *BucketImport) validate() error {
+	if j.RequestCount < 1 || j.Partition.Depth < 0 {
+		return fmt.Errorf("the request count is %d and the partition depth %d, expected at least 1 and 0", j.RequestCount, j.Partition.Depth)
+	}
+	return nil
+}
+
+func newBucketImporter(ctx context.Context, store *client.Client, job BucketImport, observer progress.Observer) *bucketImporter {
+	i := &bucketImporter{
+		BucketImport: job, Tracker: progress.Tracker{Observer: observer}, store: store,
+		requests: semaphore.NewWeighted(int64(job.RequestCount)), objectMemory: semaphore.NewWeighted(maxObjectMemory),
+	}
+	i.getUnreadable = sync.OnceValues(func() (map[string]*clustermap.LegalHold, error) { return i.listUnreadable(ctx) })
+	return i
+}
+
 func (i *bucketImporter) prepareImport(ctx context.Context) error {
 	if err := i.resolveLocations(ctx); err != nil {
 		return err
@@ -86,6 +103,12 @@ func (i *bucketImporter) prepareImport(ctx context.Context) error {
 	if err := i.checkSource(ctx); err != nil {
 		return err
 	}
+	i.Source.DetectBatchReads(ctx, i.SourceLocation.getDirectory().Prefix)
+	return i.loadPolicy(ctx)
+}
+
+// loadPolicy creates the destination's bucket if needed.
+func (i *bucketImporter) loadPolicy(ctx context.Context) error {
 	bucket, err := i.store.GetBucket(ctx, i.Destination.Bucket)
 	if errors.Is(err, client.ErrNoSuchBucket) {
 		if err = nil; i.OnDryRun == nil {
@@ -93,10 +116,10 @@ func (i *bucketImporter) prepareImport(ctx context.Context) error {
 		}
 	}
 	i.policy = copyPolicy{overwritesNewer: i.OverwritesNewer || i.Deletes, bucket: i.Destination.Bucket, lifecycle: bucket.Lifecycle}
+	i.policy.hasRetention = bucket.Policy.Retention > 0
 	if len(bucket.Lifecycle) > 0 {
 		i.policy.holds, err = i.listHolds(ctx)
 	}
-	i.Source.DetectBatchReads(ctx, i.SourceLocation.getDirectory().Prefix)
 	return err
 }
 
@@ -245,6 +268,9 @@ func (i *bucketImporter) addCopied(copied objectCopy, isVerified bool) {
 	if copied.isUnchanged {
 		i.AddSummary(progress.Summary{CurrentCount: 1})
 		return
+	}
+	if i.onCopied != nil {
+		i.onCopied(copied)
 	}
 	counts := progress.Summary{CopiedCount: 1, CopiedBytes: int64(copied.listed.Size)}
 	if !isVerified {

@@ -49,8 +49,9 @@ func (i *bucketImporter) readTiles(ctx context.Context, reads *errgroup.Group, c
 	for index, each := range copies {
 		listed[index], contents[index] = each.listed, each.content
 	}
-	for index, headers := range i.Source.ReadBatch(ctx, listed, contents) {
+	for index, headers := range i.Source.ReadBatch(ctx, listed, contents, i.maxLaterSize) {
 		target := copies[index]
+		target.listed, target.content = listed[index], contents[index]
 		if headers != nil && i.acceptTile(target, headers) == nil {
 			continue
 		}

@@ -19,6 +19,13 @@ import (
 // maxDeleteKeyBytes bounds the keys that wait in memory for their delete.
 const maxDeleteKeyBytes = 64 << 20
 
+// deleteError is the failure of one delete.
+type deleteError struct{ error }
+
+func (e deleteError) Unwrap() error { return e.error }
+
+func getNoUnreadable() (map[string]*clustermap.LegalHold, error) { return nil, nil }
+
 // deleteAbsentTiles follows a copy pass whose listing was complete. It deletes a tile only if a second listing
 // lacks it, and a read of its key then confirms that. A listing that is unsorted, or that silently omits keys,
 // therefore costs only reads.
@@ -92,7 +99,7 @@ func (i *bucketImporter) copyChanges(ctx context.Context, absentKeys []string) e
 		}
 	}
 	previous := i.Summary
-	i.getUnreadable = func() (map[string]*clustermap.LegalHold, error) { return nil, nil }
+	i.getUnreadable = getNoUnreadable
 	err := i.copyObjects(ctx, listObjects)
 	i.Summary.CurrentCount, i.Summary.ExpiredCount = previous.CurrentCount, previous.ExpiredCount
 	i.Summary.FoundCount = i.Summary.GetFinishedCount()
@@ -252,7 +259,7 @@ func (i *bucketImporter) deleteIfAbsent(ctx context.Context, relativeKeys []stri
 			return fmt.Errorf("delete %q: %w", keys[index], result.Err)
 		case result.Err != nil:
 			i.failedDeleteCount.Add(1)
-			i.AddFailure(keys[index], fmt.Errorf("delete: %w", result.Err))
+			i.AddFailure(keys[index], deleteError{fmt.Errorf("delete: %w", result.Err)})
 			continue
 		case i.OnDryRun != nil:
 			i.OnDryRun("delete", keys[index])

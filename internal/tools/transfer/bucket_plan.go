@@ -61,6 +61,10 @@ const (
 // copyPolicy decides what is copied.
 type copyPolicy struct {
 	overwritesNewer bool
+	// hasRetention means that the destination dates each copy by its arrival.
+	hasRetention bool
+	// rewritesEqual copies a tile that is up to date.
+	rewritesEqual bool
 	// bucket, lifecycle and holds are those of the destination.
 	bucket    string
 	lifecycle []client.LifecycleRule
@@ -75,8 +79,9 @@ func (p copyPolicy) decideCopy(planned objectCopy, existing *client.Info, now ti
 		order, isInFuture := listed.CompareTime(existing.ModifiedAt), listed.ModifiedAt.After(now)
 		isProtected := !p.overwritesNewer && (order < 0 || isInFuture || order == 0 && listed.ModifiedAt.Nanosecond() == 0)
 		switch {
+		case p.rewritesEqual && order == 0 && hasContent(existing, listed):
 		// Without an ETag, only an equal time shows that the content is the same.
-		case hasContent(existing, listed) && !planned.hasOtherAttributes && (order == 0 || (isProtected || isInFuture) && listed.ETag != ""):
+		case hasContent(existing, listed) && !planned.hasOtherAttributes && (order == 0 || (isProtected || isInFuture || p.hasRetention && order < 0) && listed.ETag != ""):
 			return decisionCurrent
 		case isProtected:
 			return decisionNewer

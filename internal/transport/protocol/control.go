@@ -99,6 +99,8 @@ type MapResponse struct {
 	BucketPages    []int `json:"bucket_pages,omitempty"`
 	// LegalHolds is the result of rpc.MethodListLegalHolds.
 	LegalHolds []clustermap.LegalHold `json:"legal_holds,omitempty"`
+	// Follower is the result of rpc.MethodUpdateFollower.
+	Follower *clustermap.Follower `json:"follower,omitempty"`
 }
 
 // GetMap returns Map with all buckets. known is the map of the request's KnownVersion.

@@ -34,6 +34,7 @@ const (
 	MethodGetMap         = 16 | Public // GetMapRequest -> MapResponse
 	MethodChangeBucket   = 17 | Public // BucketRequest -> MapResponse
 	MethodListLegalHolds = 18 | Public // ListLegalHoldsRequest -> MapResponse
+	MethodUpdateFollower = 25 | Public // FollowerRequest -> MapResponse
 )
 
 // Package replication: 32 to 63.

@@ -1,0 +1,97 @@
+package clustermap
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Backup is the state of a bucket that `import --follow` writes. It needs Level3.
+type Backup struct {
+	// Version is that of the map in which the first Follower was stored. It is 0 if the bucket is no backup.
+	Version uint64 `json:"version,omitempty"`
+	// FailedOverAt, unless zero, is when the bucket became the main copy. No follower may write it.
+	FailedOverAt time.Time `json:"failed_over_at,omitzero"`
+}
+
+// FollowerName identifies what one process of `import --follow` writes.
+type FollowerName struct {
+	Bucket string `json:"bucket"`
+	Prefix string `json:"prefix,omitempty"`
+	// Partition counts from 1 to PartitionCount.
+	Partition      int `json:"partition"`
+	PartitionCount int `json:"partition_count"`
+}
+
+// Follower is the stored state of one process of `import --follow`. The control group replicates it beside the map, so
+// that its frequent changes are sent to no other node. It needs Level3.
+type Follower struct {
+	FollowerName
+	// Source is the BUCKET/PREFIX that is followed.
+	Source string `json:"source"`
+	// Owner is a random name of the process that may save Progress, or empty. Sequence orders its saves.
+	Owner    string `json:"owner,omitempty"`
+	Sequence uint64 `json:"sequence,omitempty"`
+	// SavedAt is by the control leader's clock.
+	SavedAt  time.Time        `json:"saved_at"`
+	Progress FollowerProgress `json:"progress"`
+}
+
+// FollowerProgress is the part of a Follower that its process sets.
+type FollowerProgress struct {
+	// Cursor is that of the source's change feed. All changes before it have been copied.
+	Cursor string `json:"cursor,omitempty"`
+	// IsComparing means that the feed has not reached its end since it started without a cursor.
+	IsComparing bool `json:"is_comparing,omitempty"`
+	// CompleteUntil, unless zero, is a time of the source. The destination has every change that was acknowledged by then.
+	CompleteUntil time.Time `json:"complete_until,omitzero"`
+	// Deletes means that the process runs with --delete.
+	Deletes bool `json:"deletes,omitempty"`
+	// Suspension, unless empty, is why the process neither deletes tiles nor replaces newer ones.
+	Suspension string `json:"suspension,omitempty"`
+	// DeleteScans is the pending searches for deletes that the feed has not named.
+	DeleteScans []DeleteScan `json:"delete_scans,omitempty"`
+	// TileCount estimates the tiles of the partition. PeakTileCount is its maximum since PeakSince.
+	TileCount     int64     `json:"tile_count,omitempty"`
+	PeakTileCount int64     `json:"peak_tile_count,omitempty"`
+	PeakSince     time.Time `json:"peak_since,omitzero"`
+	// IncompleteSlides has the most recently changed slide first. HasUnlistedSlidesUntil, unless zero, is the last change
+	// of a further one that did not fit.
+	IncompleteSlides       []IncompleteSlide `json:"incomplete_slides,omitempty"`
+	HasUnlistedSlidesUntil time.Time         `json:"has_unlisted_slides_until,omitzero"`
+	// FailedTileCount is the tiles that could not be copied. They keep Cursor and CompleteUntil from advancing.
+	FailedTileCount int `json:"failed_tile_count,omitempty"`
+	// Error is the last error, unless a round has succeeded since.
+	Error string `json:"error,omitempty"`
+}
+
+// DeleteScan visits the destination's slides under Prefix. Cursor is that of the destination's change feed.
+type DeleteScan struct {
+	Prefix string `json:"prefix,omitempty"`
+	Cursor string `json:"cursor,omitempty"`
+}
+
+// IncompleteSlide is a slide of the destination that is being copied, has failed, or has changed without a completion.
+type IncompleteSlide struct {
+	Slide     string    `json:"slide"`
+	ChangedAt time.Time `json:"changed_at"`
+}
+
+func (n FollowerName) String() string {
+	text := fmt.Sprintf("%q", n.Bucket+"/"+n.Prefix)
+	if n.PartitionCount > 1 {
+		text += fmt.Sprintf(" (partition %d/%d)", n.Partition, n.PartitionCount)
+	}
+	return text
+}
+
+// CountRecoveries returns a number that changes with each forced recovery, and with no split. It counts the generations
+// relative to that of the control group, which the child of a split inherits.
+func (m *Map) CountRecoveries() int64 {
+	inherited := int64(m.Control.Recovery.Generation)
+	count := inherited << 48
+	for _, group := range slices.Concat(m.Shards, m.PendingShards) {
+		count += int64(group.Recovery.Generation) - inherited
+	}
+	return count
+}

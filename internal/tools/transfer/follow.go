@@ -1,0 +1,345 @@
+package transfer
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/s3client"
+	"stripeseal/internal/transport/protocol"
+)
+
+// This file has the loop of `import --follow`. See docs/internals/second-site.md.
+
+const (
+	// A round takes pages of the feed until it has maxRoundRangeCount ranges.
+	maxRoundRangeCount = 1 << 16
+	// maxRoundSlideCount bounds the changes without ranges, so that a comparison saves its cursor often.
+	maxRoundSlideCount = 256
+	// retryIntervalCount is the intervals after which the failed tiles are tried again.
+	retryIntervalCount    = 6
+	maxLoggedFailureCount = 10
+	maxTextLength         = 1000
+)
+
+// errUnclaimed means that the destination has reset the follower's state.
+var errUnclaimed = errors.New("the follower's state has been reset")
+
+// permanentError ends the follower.
+type permanentError struct{ error }
+
+// Follow describes the continuous copy of a directory of another Stripeseal cluster.
+type Follow struct {
+	BucketImport
+	// Interval is the time between the starts of two rounds. The changes of a slide in one round share their stripes.
+	Interval time.Duration
+	Logger   *slog.Logger
+}
+
+// follower is used by one goroutine.
+type follower struct {
+	Follow
+	store *client.Client
+	// record has no Progress. Its Owner is empty until the process has claimed the stored record.
+	record clustermap.Follower
+	// progress may be ahead of what is stored. See saveProgress.
+	progress clustermap.FollowerProgress
+	// safeCursor and safeUntil are those of progress when failedKeys was last empty.
+	safeCursor  string
+	safeUntil   time.Time
+	failedKeys  map[string]bool
+	nextRetryAt time.Time
+	// incomplete has the last change of each incomplete slide, by its name in the destination.
+	incomplete map[string]time.Time
+	// scanned is the rest of the running delete scan's page, or nil.
+	scanned               *client.ChangePage
+	isScanning, isCopying bool
+	// hasReadFeed means that the source has accepted a request of this process, so that its refusals are taken as temporary.
+	hasReadFeed bool
+}
+
+// FollowBucket copies the changes of the source until ctx ends, and then returns nil. It retries all errors except those
+// of its configuration, a failover, and its replacement by another process.
+func FollowBucket(ctx context.Context, store *client.Client, job Follow) error {
+	if err := job.validate(); err != nil {
+		return err
+	}
+	job.Source.EnableBatchReads()
+	f := &follower{Follow: job, store: store}
+	for {
+		startedAt := time.Now()
+		hasMore, err := f.runCycle(ctx)
+		if errors.Is(err, errUnclaimed) {
+			f.Logger.Info("starting again", "reason", err)
+			f.record.Owner, hasMore, err = "", true, nil
+		}
+		if _, isPermanent := errors.AsType[permanentError](err); ctx.Err() != nil {
+			return nil //nolint:nilerr // The caller has stopped it.
+		} else if isPermanent {
+			return err
+		} else if err != nil {
+			f.Logger.Warn("the round will be repeated", "error", err)
+		}
+		if !hasMore || err != nil {
+			select {
+			case <-ctx.Done():
+			case <-time.After(f.Interval - time.Since(startedAt)):
+			}
+		}
+	}
+}
+
+func (j *Follow) validate() error {
+	switch {
+	case j.Interval <= 0:
+		return fmt.Errorf("the interval %v is not positive", j.Interval)
+	case j.Partition.Depth != 0 || j.OnDryRun != nil:
+		return errors.New("--follow takes neither --partition-depth nor --dry-run")
+	case j.Deletes && j.SourceLocation.Prefix != "" && j.Destination.Prefix == "":
+		return errors.New("with --follow and --delete, a source with a prefix needs a destination with one")
+	}
+	return j.BucketImport.validate()
+}
+
+// runCycle copies one batch of changes, and saves the progress.
+func (f *follower) runCycle(ctx context.Context) (hasMore bool, err error) {
+	deadline := time.Now().Add(f.Interval)
+	if f.record.Owner == "" {
+		err = f.claimRecord(ctx)
+	}
+	if err == nil {
+		hasMore, err = f.copyChanges(ctx)
+	}
+	if err == nil && !hasMore {
+		err = f.scanForDeletes(ctx, deadline)
+	}
+	if !f.hasReadFeed && (s3client.IsPermanent(err) || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrInvalid)) {
+		err = permanentError{err}
+	}
+	if f.record.Owner == "" || errors.Is(err, errUnclaimed) || ctx.Err() != nil {
+		return false, err
+	}
+	if f.progress.Error = ""; err != nil {
+		f.progress.Error = limitText(err.Error())
+	}
+	return hasMore, errors.Join(err, f.saveProgress(ctx))
+}
+
+func limitText(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxTextLength)], "")
+}
+
+// checkLocations precedes the first claim, so that a mistaken command leaves no record.
+func (f *follower) checkLocations(ctx context.Context) error {
+	importer := newBucketImporter(ctx, f.store, f.BucketImport, progress.Observer{})
+	if sibling, err := importer.findSibling(ctx, f.SourceLocation); err != nil {
+		return err
+	} else if sibling != nil {
+		return permanentError{fmt.Errorf("--follow copies a directory, but the name %q also selects %q; append a slash", f.SourceLocation.Prefix, sibling.Key)}
+	}
+	f.SourceLocation, f.Destination = f.SourceLocation.getDirectory(), f.Destination.getDirectory()
+	if _, err := f.Source.ReadChanges(ctx, client.ChangeOptions{Cursor: client.CursorNow, Prefix: f.SourceLocation.Prefix}); err != nil {
+		return fmt.Errorf("read the change feed of the source, which must be Stripeseal at feature level 3: %w", err)
+	}
+	if first, err := f.Source.FindEntry(ctx, f.SourceLocation.Prefix); err != nil {
+		return err
+	} else if first != nil && f.SourceLocation != f.Destination && f.SourceLocation.overlaps(f.Destination) {
+		if err := importer.checkNotShared(ctx, first); err != nil && !client.IsTransient(err) && !errors.Is(err, client.ErrDenied) {
+			return permanentError{err}
+		}
+	}
+	return ensureBucket(ctx, f.store, f.Destination.Bucket)
+}
+
+// claimRecord makes this process the owner of its partition, and loads the stored progress.
+func (f *follower) claimRecord(ctx context.Context) error {
+	if err := f.checkLocations(ctx); err != nil {
+		return err
+	}
+	request := protocol.FollowerRequest{Follower: clustermap.Follower{
+		FollowerName: clustermap.FollowerName{
+			Bucket: f.Destination.Bucket, Prefix: f.Destination.Prefix, Partition: f.Partition.Index + 1, PartitionCount: max(f.Partition.Count, 1),
+		},
+		Source: f.SourceLocation.Bucket + "/" + f.SourceLocation.Prefix, Owner: rand.Text(),
+	}}
+	// This request changes nothing, because the record has another owner.
+	stored, err := f.store.UpdateFollower(ctx, request)
+	if err != nil {
+		return err
+	}
+	hasTiles, err := f.checkDestination(ctx, stored == nil)
+	if err != nil {
+		return err
+	}
+	request.IsClaim = true
+	if stored, err = f.updateRecord(ctx, request); err != nil {
+		return err
+	}
+	f.progress, f.scanned, f.failedKeys, f.incomplete = stored.Progress, nil, map[string]bool{}, map[string]time.Time{}
+	f.safeCursor, f.safeUntil = f.progress.Cursor, f.progress.CompleteUntil
+	for _, incomplete := range f.progress.IncompleteSlides {
+		f.incomplete[incomplete.Slide] = incomplete.ChangedAt
+	}
+	// The source may have deleted tiles of the destination while no process observed that.
+	if hasTiles && (f.progress.Cursor == "" || !f.progress.Deletes) {
+		f.requestDeleteScan(f.SourceLocation.Prefix)
+	}
+	if f.progress.Deletes = f.Deletes; !f.Deletes {
+		f.progress.DeleteScans = nil
+	}
+	if f.progress.Cursor == "" {
+		f.startComparison()
+	}
+	f.record = request.Follower
+	f.Logger.Info("following", "source", f.record.Source, "destination", f.record.String(), "has_cursor", f.progress.Cursor != "")
+	return nil
+}
+
+// checkDestination refuses a new follower whose source is empty while its destination is not.
+func (f *follower) checkDestination(ctx context.Context, isNew bool) (hasTiles bool, err error) {
+	page, err := retryingLister{f.store}.List(ctx, f.Destination.Bucket, client.ListOptions{Prefix: f.Destination.Prefix, Limit: 1})
+	if hasTiles = len(page.Tiles) > 0; err != nil || !hasTiles || !isNew {
+		return hasTiles, err
+	}
+	first, err := f.Source.FindEntry(ctx, f.SourceLocation.Prefix)
+	if err == nil && first == nil {
+		err = permanentError{fmt.Errorf("no key in the source bucket %q starts with %q, but the destination has tiles", f.SourceLocation.Bucket, f.SourceLocation.Prefix)}
+	}
+	return true, err
+}
+
+// startComparison makes the feed start again with the present slides.
+func (f *follower) startComparison() {
+	f.progress.Cursor, f.progress.CompleteUntil, f.safeCursor = "", f.safeUntil, ""
+	f.progress.IsComparing, f.progress.TileCount, f.progress.PeakTileCount = true, 0, 0
+	clear(f.failedKeys)
+}
+
+func (f *follower) updateRecord(ctx context.Context, request protocol.FollowerRequest) (*clustermap.Follower, error) {
+	switch stored, err := f.store.UpdateFollower(ctx, request); {
+	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrNoSuchBucket):
+		return nil, permanentError{err}
+	case err != nil:
+		return nil, err
+	case stored == nil || stored.Owner == "":
+		return nil, errUnclaimed
+	case stored.Owner != request.Follower.Owner:
+		return nil, permanentError{fmt.Errorf("another process now follows into %v", stored.FollowerName)}
+	default:
+		return stored, nil
+	}
+}
+
+// saveProgress stores no cursor past a failed tile, so that the next process finds that tile again.
+func (f *follower) saveProgress(ctx context.Context) error {
+	if len(f.failedKeys) == 0 {
+		f.safeCursor, f.safeUntil = f.progress.Cursor, f.progress.CompleteUntil
+	}
+	f.record.Sequence++
+	request := protocol.FollowerRequest{Follower: f.record}
+	saved := &request.Follower.Progress
+	*saved = f.progress
+	saved.Cursor, saved.CompleteUntil, saved.FailedTileCount = f.safeCursor, f.safeUntil, len(f.failedKeys)
+	f.listIncomplete(saved, time.Now())
+	_, err := f.updateRecord(ctx, request)
+	return err
+}
+
+// readChanges joins pages of the feed. It starts a comparison if the source refuses the cursor.
+func (f *follower) readChanges(ctx context.Context) (joined client.ChangePage, err error) {
+	options := client.ChangeOptions{
+		Cursor: f.progress.Cursor, Prefix: f.SourceLocation.Prefix, IsSynced: true,
+		PartitionIndex: f.Partition.Index, PartitionCount: f.Partition.Count,
+	}
+	joined.HasMore = true
+	for rangeCount, slideCount := 0, 0; joined.HasMore && rangeCount < maxRoundRangeCount && slideCount < maxRoundSlideCount; {
+		page, err := f.Source.ReadChanges(ctx, options)
+		if errors.Is(err, client.ErrCursorExpired) {
+			f.suspendDeletes(fmt.Sprintf("the source refused the cursor at %s: %v", formatNow(), err))
+			f.startComparison()
+			return client.ChangePage{HasMore: true}, nil
+		} else if err != nil {
+			return joined, fmt.Errorf("read the change feed of the source: %w", err)
+		}
+		for _, change := range page.Changes {
+			if rangeCount += len(change.Ranges); len(change.Ranges) == 0 {
+				slideCount++
+			}
+		}
+		page.Changes, options.Cursor, f.hasReadFeed = append(joined.Changes, page.Changes...), page.Cursor, true
+		joined = page
+	}
+	return joined, nil
+}
+
+// copyChanges advances f.progress by one round.
+func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
+	page, err := f.readChanges(ctx)
+	if err != nil {
+		return false, err
+	}
+	// The status must name a slide before any of its changes arrives. The save also stops a process that was replaced.
+	f.isCopying = true
+	if f.addIncomplete(page.Changes); len(page.Changes) > 0 {
+		if err := f.saveProgress(ctx); err != nil {
+			return false, err
+		}
+	}
+	var retriedKeys []string
+	if time.Now().After(f.nextRetryAt) {
+		retriedKeys = slices.Collect(maps.Keys(f.failedKeys))
+	}
+	finished, err := f.runRound(ctx, page.Changes, retriedKeys)
+	if err != nil {
+		return false, err
+	}
+	f.isCopying = false
+	f.removeFinished(page.Changes)
+	for _, change := range page.Changes {
+		if change.IsPurge {
+			f.requestDeleteScan(change.Slide)
+		}
+	}
+	if f.progress.IsComparing {
+		finished.addedCount = finished.foundCount
+	}
+	addTiles(&f.progress, finished.addedCount, time.Now())
+	f.progress.Cursor, f.progress.IsComparing = page.Cursor, f.progress.IsComparing && page.HasMore
+	if !page.CompleteUntil.IsZero() {
+		f.progress.CompleteUntil = page.CompleteUntil
+	}
+	return page.HasMore, nil
+}
+
+// runRound updates f.failedKeys if it succeeds.
+func (f *follower) runRound(ctx context.Context, changes []client.Change, retriedKeys []string) (*round, error) {
+	if len(changes) == 0 && len(retriedKeys) == 0 {
+		return &round{}, nil
+	}
+	startedAt := time.Now()
+	current, err := f.newRound(ctx)
+	if err == nil {
+		err = current.applyChanges(ctx, changes, retriedKeys)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(retriedKeys) > 0 || len(f.failedKeys) == 0 {
+		clear(f.failedKeys)
+		f.nextRetryAt = time.Now().Add(retryIntervalCount * f.Interval)
+	}
+	maps.Copy(f.failedKeys, current.newFailures)
+	summary := current.importer.Summary
+	f.Logger.Info("round", "changes", len(changes), "copied", summary.CopiedCount, "bytes", summary.CopiedBytes, "deleted", summary.DeletedCount,
+		"retained", current.retainedCount, "failed", len(current.newFailures), "duration", time.Since(startedAt).Round(time.Millisecond))
+	return current, nil
+}

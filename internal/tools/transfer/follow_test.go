@@ -1,0 +1,239 @@
+package transfer
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/status"
+)
+
+func TestFollow(t *testing.T) {
+	t.Parallel()
+	main, backup := startSite(t), startSite(t)
+	for bucket, test := range followTests {
+		t.Run(bucket, func(t *testing.T) {
+			t.Parallel()
+			test(newSitePair(t, main, backup, bucket))
+		})
+	}
+}
+
+var followTests = map[string]func(*sitePair){
+	"layouts": testFollowedLayouts, "prefix": testFollowedPrefix, "markers": testMarkerFollowsItsSlide, "emptied": testEmptiedSource,
+	"replaced": testReplacedSource, "held": testFailedTileStopsTheTime, "purged": testPurgedNames, "owners": testOneOwnerAndFailover,
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("the error is %v, expected %q", err, expected)
+	}
+}
+
+func testFollowedLayouts(p *sitePair) {
+	flat, nested := formatKeys("flat/%05d", 20_000), []string{"cases/0017/1/a", "cases/0017/_SUCCESS", "cases/0018/a", "cases/0017/sub/a"}
+	p.putTiles(p.main, "first", slices.Concat(flat, nested, formatKeys("single/d%d/tile", 300), []string{"t\x00", "u/", "v//../ +%", "é/_SUCCESS", "_SUCCESS"})...)
+	p.startFollower(nil)
+	p.requireMirror()
+	_, err := p.main.store.PutObject(p.t.Context(), p.bucket, client.Object{Key: "w.svs", Content: bytes.NewReader(make([]byte, 3<<20))})
+	requireNoError(p.t, err)
+	p.putTiles(p.main, "second", flat[7], flat[19_000], "flat/zz", "cases/0017/2/b", "v//../ +%")
+	p.deleteTiles(slices.Concat(flat[100:12_000], []string{flat[15_000], "t\x00", "single/d7/tile", "cases/0018/a"})...)
+	p.requireMirror()
+}
+
+func testFollowedPrefix(p *sitePair) {
+	p.putTiles(p.main, "first", "site/a", "site/17/b", "site/S_files/0/c", "site/S_files/_SUCCESS", "site-2/d", "e")
+	requireNoError(p.t, p.backup.store.CreateBucket(p.t.Context(), p.bucket))
+	p.putTiles(p.backup, "old", "copy/17/gone", "copy/T_files/0/gone", "copy-2/kept")
+	setPrefixes := func(job *Follow) { job.SourceLocation.Prefix, job.Destination.Prefix = "site", "copy/17" }
+	running := p.startFollower(func(job *Follow) { setPrefixes(job); job.Deletes = false })
+	p.waitUntilCurrent()
+	p.deleteTiles("site/17/b")
+	p.waitUntilCurrent()
+	if stored := p.listVersions(p.backup, "copy/17/"); len(stored) != 5 {
+		p.t.Fatalf("without deletes, the backup has %q, expected 5 keys", stored)
+	}
+	requireNoError(p.t, running.stop())
+	p.startFollower(setPrefixes)
+	p.putTiles(p.main, "second", "site/18/f", "site-2/g")
+	p.deleteTiles("site/a")
+	p.waitUntilCurrent()
+	p.requireVersions("copy/17/", p.listVersions(p.main, "site/"))
+	if stored := p.listVersions(p.backup, ""); stored["copy/T_files/0/gone"] == "" || stored["copy-2/kept"] == "" {
+		p.t.Fatalf("the backup has %q, expected the keys outside the destination", stored)
+	}
+}
+
+// The follower's partition has the slide S, but neither its descriptor nor the labels of Z.
+func testMarkerFollowsItsSlide(p *sitePair) {
+	const partitionCount = 16
+	slides := map[string][]string{"a/S_files/": {"a/S.dzi", "a/S_files/0/0"}, "Z.zarr/": {"Z.zarr/labels/cells/0/0", "Z.zarr/0/0"}}
+	for slide, keys := range slides {
+		p.putTiles(p.main, "first", keys...)
+		p.putTiles(p.main, "", slide+"_SUCCESS")
+	}
+	for index := range partitionCount {
+		running := p.startFollower(func(job *Follow) { job.Partition = Partition{Index: index, Count: partitionCount} })
+		p.waitForBackup("the partition is complete", func(backup status.Backup) bool {
+			return len(backup.Partitions) > index && !backup.Partitions[index].CompleteUntil.IsZero()
+		})
+		requireNoError(p.t, running.stop())
+		stored := p.listVersions(p.backup, "")
+		for slide, keys := range slides {
+			if stored[slide+"_SUCCESS"] != "" && (stored[keys[0]] == "" || stored[keys[1]] == "") {
+				p.t.Fatalf("the backup has the marker of %q, but only %q", slide, stored)
+			}
+		}
+		if backup := p.getBackup(); index < partitionCount-1 && backup.LagSeconds != nil {
+			p.t.Fatalf("the backup has a lag with %d of %d partitions", index+1, partitionCount)
+		}
+	}
+	p.backup.administer(p.t, control.AdminRequest{Action: control.ResetBackup, Bucket: p.bucket})
+	p.startFollower(nil)
+	p.putTiles(p.main, "second", "a/S_files/0/0", "T_files/0/0")
+	if backup := p.waitUntilCurrent(); !slices.Contains(backup.IncompleteSlides, "a/S_files/") || !slices.Contains(backup.IncompleteSlides, "T_files/") {
+		p.t.Fatalf("the incomplete slides are %q, expected a/S_files/ and T_files/", backup.IncompleteSlides)
+	}
+	p.putTiles(p.main, "", "a/S_files/_SUCCESS")
+	p.requireMirror()
+	if events, incomplete := p.listEvents(), p.getBackup().IncompleteSlides; events["a/S_files/"] != client.EventCompleted ||
+		events["Z.zarr/"] != client.EventCompleted || events["T_files/"] != client.EventChanged || slices.Contains(incomplete, "a/S_files/") {
+		p.t.Fatalf("the backup's slides are %q, and the incomplete ones %q", events, incomplete)
+	}
+}
+
+func (p *sitePair) requireSuspension(expected string) {
+	p.t.Helper()
+	if backup := p.waitUntilCurrent(); !strings.Contains(backup.Suspension, expected) {
+		p.t.Fatalf("the suspension is %q, expected %q", backup.Suspension, expected)
+	}
+}
+
+func testEmptiedSource(p *sitePair) {
+	running := p.startFollower(nil)
+	p.waitUntilCurrent()
+	p.putTiles(p.main, "first", "a/1", "b/1")
+	p.requireMirror()
+	expected := p.listVersions(p.main, "")
+	requireNoError(p.t, running.stop())
+	p.deleteTiles("a/1", "b/1")
+	running = p.startFollower(nil)
+	p.requireSuspension("the source was empty")
+	p.requireVersions("", expected)
+	requireNoError(p.t, running.stop())
+	p.backup.administer(p.t, control.AdminRequest{Action: control.ResetBackup, Bucket: p.bucket})
+	requireErrorText(p.t, p.startFollower(nil).wait(), "but the destination has tiles")
+	p.requireVersions("", expected)
+}
+
+// The source's bucket is deleted and created again, with an older version of one tile and without another.
+func testReplacedSource(p *sitePair) {
+	p.putTiles(p.main, "first", "a/1", "a/2", "a/3", "b/1")
+	running := p.startFollower(nil)
+	p.requireMirror()
+	requireNoError(p.t, running.stop())
+	expected := p.listVersions(p.main, "")
+	p.deleteTiles("a/1", "a/2", "a/3", "b/1")
+	requireNoError(p.t, p.main.store.DeleteBucket(p.t.Context(), p.bucket), p.main.store.CreateBucket(p.t.Context(), p.bucket))
+	_, err := p.main.store.Put(p.t.Context(), p.bucket, client.Tile{Key: "a/1", Data: []byte("older"), ModifiedAt: time.Unix(1e9, 0)})
+	requireNoError(p.t, err)
+	p.putTiles(p.main, "new", "c/1")
+	running = p.startFollower(nil)
+	p.requireSuspension("the source refused the cursor")
+	requireNoError(p.t, running.stop())
+	p.startFollower(nil)
+	p.putTiles(p.main, "new", "a/0", "a/4")
+	p.requireSuspension("the source refused the cursor")
+	current := p.listVersions(p.main, "")
+	maps.Copy(current, expected)
+	p.requireVersions("", current)
+	p.backup.administer(p.t, control.AdminRequest{Action: control.ResetBackup, Bucket: p.bucket})
+	p.requireMirror()
+}
+
+func testFailedTileStopsTheTime(p *sitePair) {
+	p.putTiles(p.main, "first", "a/1", "a/2")
+	running := p.startFollower(nil)
+	p.requireMirror()
+	hold := client.LegalHold{Prefix: "a/", Name: "case", Reason: "test"}
+	requireNoError(p.t, p.backup.store.SetLegalHolds(p.t.Context(), p.bucket, hold))
+	p.deleteTiles("a/2")
+	p.waitUntilCurrent()
+	p.putTiles(p.main, "second", "a/1")
+	changedAt := time.Now()
+	p.putTiles(p.main, "", "a/_SUCCESS")
+	for _, later := range []string{"b/1", "c/1"} {
+		p.putTiles(p.main, "first", later)
+		backup := p.waitForBackup("a later tile arrives despite the failure", func(backup status.Backup) bool {
+			return backup.FailedTileCount > 0 && p.listVersions(p.backup, "")[later] != ""
+		})
+		if stored := p.listVersions(p.backup, "a/"); backup.CompleteUntil.After(changedAt) || !slices.Contains(backup.IncompleteSlides, "a/") || stored["_SUCCESS"] != "" || stored["2"] == "" {
+			p.t.Fatalf("the status is %+v and the slide %q, expected it incomplete since %v", backup, stored, changedAt)
+		}
+		requireNoError(p.t, running.stop())
+		running = p.startFollower(nil)
+	}
+	requireNoError(p.t, p.backup.store.ReleaseLegalHolds(p.t.Context(), p.bucket, hold))
+	p.requireMirror()
+}
+
+func testPurgedNames(p *sitePair) {
+	p.putTiles(p.main, "first", "studies/one/S_files/0/0", "studies/one/S.dzi", "studies/two/S_files/0/0")
+	running := p.startFollower(nil)
+	p.requireMirror()
+	requireNoError(p.t, running.stop())
+	p.deleteTiles("studies/one/S_files/0/0", "studies/one/S.dzi")
+	_, err := p.main.store.Purge(p.t.Context(), p.bucket, "studies/one/")
+	requireNoError(p.t, err)
+	p.startFollower(nil)
+	p.requireMirror()
+}
+
+func testOneOwnerAndFailover(p *sitePair) {
+	p.putTiles(p.main, "first", "a/1")
+	// Each batch read of a/1 finds a later version than its listing.
+	var overwrites sync.Mutex
+	p.intercept.Store(new(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		body, _ := io.ReadAll(request.Body)
+		if request.Body = io.NopCloser(bytes.NewReader(body)); request.URL.Query().Has("archive") || strings.HasSuffix(request.URL.Path, "a/1") {
+			overwrites.Lock()
+			defer overwrites.Unlock()
+			_, _ = p.main.store.Put(request.Context(), p.bucket, client.Tile{Key: "a/1", Data: []byte(time.Now().String())})
+		}
+		return false
+	}))
+	first := p.startFollower(nil)
+	p.waitUntilCurrent()
+	p.intercept.Store(nil)
+	second := p.startFollower(nil)
+	requireErrorText(p.t, first.wait(), "another process")
+	requireErrorText(p.t, p.startFollower(func(job *Follow) { job.Partition.Count = 2 }).wait(), "already follows")
+	p.requireMirror()
+	p.backup.administer(p.t, control.AdminRequest{Action: control.FailOver, Bucket: p.bucket})
+	requireErrorText(p.t, second.wait(), "has failed over")
+	requireErrorText(p.t, p.startFollower(nil).wait(), "has failed over")
+}
+
+func TestMassDeleteIsSuspended(t *testing.T) {
+	var state clustermap.FollowerProgress
+	start := time.Unix(1e9, 0)
+	addTiles(&state, 1_000_000, start)
+	addTiles(&state, -400_000, start.Add(time.Hour))
+	if isMassDelete(state.PeakTileCount, 500_000) || !isMassDelete(state.PeakTileCount, 499_999) || isMassDelete(minSuspendedLoss-1, 0) {
+		t.Errorf("with the peak %d, expected a suspension below 500,000 tiles, and none for a small bucket", state.PeakTileCount)
+	}
+	if addTiles(&state, 0, start.Add(peakPeriod+time.Second)); isMassDelete(state.PeakTileCount, 499_999) {
+		t.Errorf("the peak is still %d after %v", state.PeakTileCount, peakPeriod)
+	}
+}

@@ -1,0 +1,15 @@
+# Second site: rounds that compare ranges, and a record in the control group
+
+**Problem.** A backup run compared every key (56 hours at 40 billion), and after a disaster it said `ok` with a third of a slide.
+
+Only the chosen options were built, unless a number is given.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What to list | S3 listings: the range from `A.dzi` to `Z.dzi` crosses every slide between them, a delimiter costs a round trip for each Zarr directory, and a scattered flat key costs one each. | `POST ?ranges`, which scans one locality for each range |
+| Marker last | Waiting for a later synced read of the feed: wrong during a catch-up, where the marker's present version is ahead of the page, and across partitions. | List the marker, compare the whole slide, write the marker. It costs one more listing of the slide. |
+| Where the cursor lives | The map: each save would go to 600 nodes. A tile: `status` would need a client, and users could delete it. | A table of the control group, like the counters |
+| A failed tile | Stopping: one held tile would stop the whole backup. A stored list is unbounded. | The stored cursor stays, and the one in memory continues. |
+| A refused cursor | Telling "too old" from "recovered": a recovery can hide behind either. | One rule: every refusal suspends deletes and keeps newer tiles, until an administrator resets. |
+| A tile that changes faster than a round trip | The import's rule, which accepts only the listed version, would never copy it. | Accept the later version. |
+| A rename | Deleting one round later doubles the lag. | Copies precede deletes in a round. The rest is left to the undelete period. |
