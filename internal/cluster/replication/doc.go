@@ -46,7 +46,7 @@
 // that cannot read the payload of an uncommitted entry withdraws that part of its reports.
 //
 // While only three voters of a group are live, a node also keeps its position on a capacity disk (rollback_marker.go).
-// An uncommitted entry is acknowledged only once the journal's manifest confirms it, so that damage to it is not taken for a torn write.
+// An uncommitted entry is acknowledged only once the journal would tell damage to it from a torn write.
 //
 // Assumed otherwise: a node on an old disk reaches, within those 300 ms, one peer that heard from it after
 // the copy was taken, and that peer has not lost the journal position (positions are durable within 2 s). If not,

@@ -6,6 +6,7 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/journal"
 )
 
 // HandOver makes the node give up its leaderships and decline new ones, until the process ends. It
@@ -50,4 +51,9 @@ func (r *replica) hasSuccessor() bool {
 }
 
 // ConfirmJournal is journal.Journal.Confirm, for a node that stops.
-func (h *Host) ConfirmJournal() error { return h.journal.Confirm() }
+func (h *Host) ConfirmJournal() error {
+	if err := h.syncThrough(h.journal.Append(journal.Record{Log: emptyRecord, IsFinal: true})); err != nil {
+		return err
+	}
+	return h.journal.Confirm()
+}

@@ -181,6 +181,7 @@ func (h *Host) recoverState() error {
 		Scheduler: h.scheduler, Disk: h.config.Disk, Capacity: h.config.JournalCapacity,
 		ExtentSize: h.config.JournalExtentSize, MustExist: len(bootFileNames) > 0, OnFailure: h.fail,
 		OnCorruptPayload: h.handleCorruptPayload, GetIndexSize: h.config.Store.GetTableSize,
+		HasLevel3: func() bool { return h.config.Maps.GetMap().HasLevel(clustermap.Level3) },
 	}, recovered.replayRecord)
 	if err != nil {
 		return err

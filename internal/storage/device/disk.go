@@ -40,6 +40,8 @@ type backendFile interface {
 	sync() error
 	discard(offset, length int64) error
 	findData(offset int64) (int64, error)
+	// dropCache removes the file from the page cache, from offset to its end.
+	dropCache(offset int64) error
 	getFileSystemSpace() (Space, error)
 	getSize() int64
 	getIdentity() (string, error)

@@ -15,6 +15,17 @@ func FindData(file File, offset int64) (int64, error) {
 	return offset, nil
 }
 
+// FindWrittenData is FindData that also skips the blocks that are allocated but unwritten, as after a power loss.
+// Those count as data while the page cache has them.
+func FindWrittenData(file File, offset int64) (int64, error) {
+	if err := file.(*meteredFile).backend.dropCache(offset); err != nil {
+		return 0, err
+	}
+	return FindData(file, offset)
+}
+
+func (*memoryFile) dropCache(int64) error { return nil }
+
 // IsBlockDevice reports whether file, which may be nil, is a raw block device.
 func IsBlockDevice(file File) bool {
 	metered, isMetered := file.(*meteredFile)

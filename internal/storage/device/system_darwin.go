@@ -44,3 +44,5 @@ func (f *directFile) getIdentity() (string, error) {
 	err := unix.Fstat(int(f.direct.Fd()), &info)
 	return fmt.Sprint(info.Ino, info.Btim.Sec, info.Btim.Nsec), err
 }
+
+func (*directFile) dropCache(int64) error { return nil }

@@ -46,3 +46,7 @@ func (f *directFile) getIdentity() (string, error) {
 	err := unix.Statx(int(f.direct.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &info)
 	return fmt.Sprint(info.Ino, info.Btime.Sec, info.Btime.Nsec), err
 }
+
+func (f *directFile) dropCache(offset int64) error {
+	return unix.Fadvise(int(f.cached.Fd()), offset, 0, unix.FADV_DONTNEED)
+}

@@ -14,7 +14,7 @@
 // An extent is a file journal-NUMBER of block-aligned frames. Each use of an extent has a higher
 // generation, and frames of an earlier generation are stale. A frame is:
 //
-//	header    version (1), is move (1), journal ID (8), generation (8), first sequence (8),
+//	header    version (1), is move (1), journal ID (8), generation (4), file ID (4), first sequence (8),
 //	          record count (4), payloads size (4), metadata size (4), metadata checksum (4),
 //	          header checksum (4)
 //	payloads  concatenated
@@ -23,6 +23,10 @@
 //	padding   zeros, and then perhaps the head of the next frame's first payload
 //
 // A frame of version 2 lacks that head, so its payloads size is that much below the sum of their sizes.
+//
+// A frame of version 3, which needs feature level 3, may lack that head too. Its extent is stamped: the frames have
+// 504 bytes of each 512-byte sector, which ends with the generation (4) and a checksum (4). The initial value of that
+// checksum is the journal ID xor the sector's index. The file ID is 0 in earlier versions; see end_proof.go.
 //
 // The journal ID is random, so a payload cannot imitate a frame. A move frame holds copies from
 // other extents. Of the other frames only one is unsynced at a time, so only the one with the
@@ -74,8 +78,10 @@ type Record struct {
 	// MaxDelay lets the record wait this long for another record's sync, to save padding.
 	MaxDelay time.Duration
 	// NeedsConfirmation delays OnDurable until the loss of the record would make Open fail. That costs a second
-	// sync and one block for its frame; see journal/bugs/devices/damaged-last-frame.md.
+	// sync and one block for the first frame of an extent, and for each frame below feature level 3.
 	NeedsConfirmation bool
+	// IsFinal announces a clean stop, after which the files stay valid even if their holes are filled.
+	IsFinal bool
 	// OnDurable, if not nil, is called after the sync, in sequence order. It must not block.
 	// After a device failure it is never called.
 	OnDurable func()

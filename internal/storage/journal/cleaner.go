@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// keptFreeExtentCount free extents stay permanently. The others are removed after maxFreeTime.
+	// keptFreeExtentCount free extents stay permanently. The others are removed after maxFreeTime without a payload:
+	// each sync of a new file also writes the file system's own journal.
 	keptFreeExtentCount = 2
 	maxFreeTime         = 10 * time.Second
 	// The manifest records a frame as synced within idleTime, so that its loss or damage is
@@ -22,7 +23,7 @@ const (
 )
 
 func (j *extentJournal) runCleaner() {
-	var checkedGeneration uint64
+	var checkedGeneration uint32
 	var nextSpaceCheck time.Duration
 	for {
 		var step func() error
@@ -62,7 +63,9 @@ func (j *extentJournal) planCleanerStep(now time.Duration) (step func() error, t
 	})
 	if j.manifest.syncedSequence < j.durableSequence {
 		remaining := j.confirmationTime - now
-		isManifestDue, timeout = isManifestDue || remaining <= 0, min(timeout, remaining)
+		// Only the manifest shows the loss of a record that has been moved.
+		isMoveDue := j.hasExtent(func(e *extent) bool { return e.mustErase && e.logEnd > j.manifest.syncedSequence+1 })
+		isManifestDue, timeout = isManifestDue || isMoveDue || remaining <= 0, min(timeout, remaining)
 	}
 	if isManifestDue {
 		return j.saveManifest, 0
@@ -135,7 +138,7 @@ func (j *extentJournal) takeRemovableExtent(now time.Duration) (*extent, time.Du
 		if !e.isFree {
 			continue
 		}
-		if e.mustErase || e.size != j.config.ExtentSize || j.isShortOfSpace() {
+		if e.mustErase || e.isSingleUse || e.layout != j.chooseLayout() || e.size != j.config.ExtentSize || j.isShortOfSpace() {
 			j.extents = slices.Delete(j.extents, index, index+1)
 			return e, 0
 		}
@@ -147,7 +150,7 @@ func (j *extentJournal) takeRemovableExtent(now time.Duration) (*extent, time.Du
 		return nil, sched.Forever
 	}
 	oldest := j.extents[oldestIndex]
-	if remaining := oldest.freeTime + maxFreeTime - now; remaining > 0 {
+	if remaining := max(oldest.freeTime, j.lastPayloadTime) + maxFreeTime - now; remaining > 0 {
 		return nil, remaining
 	}
 	j.extents = slices.Delete(j.extents, oldestIndex, oldestIndex+1)

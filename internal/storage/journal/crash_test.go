@@ -61,6 +61,7 @@ func (m *crashModel) appendRecord() {
 		}
 		m.durableSequence = sequence
 	}}
+	record.NeedsConfirmation = random.IntN(2) == 0
 	if random.IntN(10) == 0 {
 		record.Cause = device.CauseRepair
 	}
@@ -203,7 +204,9 @@ func (m *crashModel) killProcess() {
 func runCrashes(h *harness) {
 	m := &crashModel{harness: h, live: map[uint64]*modelPayload{}, releasedSequence: 1}
 	random := h.world.Rand
+	h.disk.EnableTornBlocks()
 	for range 12 {
+		h.hasLevel3 = h.hasLevel3 || random.IntN(4) == 0
 		h.process.Go(m.runWriter)
 		h.process.Go(m.runReader)
 		h.process.Go(m.runEraser)

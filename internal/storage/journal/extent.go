@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,12 +24,19 @@ type sequenceRange struct{ first, end Sequence }
 
 // extent is one use of an extent file. Recycling replaces the struct.
 type extent struct {
+	layout
 	name       string
 	file       device.File
 	size       int64
-	generation uint64
+	generation uint32
 	isMove     bool
-	// writeOffset is the end of the last synced frame.
+	// fileID is noFileID unless each block is stamped or a hole.
+	fileID uint32
+	// provesEnd means that Open would check the block at writeOffset.
+	provesEnd bool
+	// isSingleUse keeps a file from being recycled, because a new one may have a fileID.
+	isSingleUse bool
+	// writeOffset is the end of the last synced frame in the content.
 	writeOffset int64
 
 	logRanges []sequenceRange
@@ -44,7 +52,7 @@ type extent struct {
 	isWriting   bool
 	isFree      bool
 	freeTime    time.Duration
-	// isSpare marks a free extent whose file has never been written, and takes no space.
+	// isSpare marks a free extent whose file has no frame yet, and takes next to no space.
 	isSpare bool
 	// hasGarbage reports stale frames or released payloads.
 	hasGarbage bool
@@ -72,15 +80,35 @@ func (e *extent) attachPayload(payload *storedPayload, offset int64) {
 	e.hasGarbage = e.hasGarbage || payload.isCorrupt
 }
 
-// readPrefix reads in pieces, so that concurrent commits do not queue behind one long request.
-func readPrefix(file device.File, size int64, cause device.Cause) ([]byte, error) {
+// readFileRange reads in pieces, so that concurrent commits do not queue behind one long request.
+func readFileRange(file device.File, start, size int64, cause device.Cause) ([]byte, error) {
 	content := make([]byte, size)
 	for offset := int64(0); offset < size; offset += readPieceSize {
-		if err := file.ReadAt(content[offset:min(size, offset+readPieceSize)], offset, cause); err != nil {
+		if err := file.ReadAt(content[offset:min(size, offset+readPieceSize)], start+offset, cause); err != nil {
 			return nil, err
 		}
 	}
 	return content, nil
+}
+
+// chooseLayout returns the layout of new frames.
+func (j *extentJournal) chooseLayout() layout {
+	if !j.isStamping.Load() && j.config.HasLevel3 != nil && j.config.HasLevel3() {
+		j.isStamping.Store(true)
+	}
+	return layout{isStamped: j.isStamping.Load()}
+}
+
+// createFile sets the file and the fileID of an extent that is not listed yet.
+func (j *extentJournal) createFile(e *extent) (err error) {
+	if e.file, err = j.config.Disk.Create(e.name, e.size); err != nil || !e.isStamped {
+		return err
+	}
+	if e.fileID, err = probeHoles(e.file, j.journalID); errors.Is(err, device.ErrNoSpace) {
+		e.isSingleUse = true
+		return nil
+	}
+	return err
 }
 
 // isOpen reports whether e may still receive frames.
@@ -134,12 +162,10 @@ func (j *extentJournal) acquireExtent(frame *frameBuilder) (*extent, error) {
 	if acquired == nil || acquired.file != nil {
 		return acquired, nil
 	}
-	file, err := j.config.Disk.Create(acquired.name, acquired.size)
-	if err != nil {
+	if err := j.createFile(acquired); err != nil {
 		return nil, err
 	}
 	j.runLocked(func() {
-		acquired.file = file
 		j.extents = append(j.extents, acquired)
 		*j.getOpenExtent(frame.isMove) = acquired
 		j.updateExtents()
@@ -151,7 +177,7 @@ func (j *extentJournal) acquireExtent(frame *frameBuilder) (*extent, error) {
 func (j *extentJournal) selectExtent(frame *frameBuilder) *extent {
 	open := j.getOpenExtent(frame.isMove)
 	if e := *open; e != nil {
-		if e.writeOffset+frame.getSize() <= e.size {
+		if e.layout == frame.layout && e.getMinFileSize(e.writeOffset+frame.getSize()) <= e.size {
 			e.isWriting = true
 			return e
 		}
@@ -161,11 +187,15 @@ func (j *extentJournal) selectExtent(frame *frameBuilder) *extent {
 	if !frame.isMove && j.usedSize >= j.config.Capacity && frame.firstSequence > j.lastExemptSequence {
 		return nil
 	}
-	selected := &extent{size: max(j.config.ExtentSize, frame.getSize()), generation: j.nextGeneration, isMove: frame.isMove, isWriting: true}
+	selected := &extent{
+		layout: frame.layout, size: max(j.config.ExtentSize, frame.getMinFileSize(frame.getSize())),
+		generation: j.nextGeneration, isMove: frame.isMove, isWriting: true,
+	}
 	j.nextGeneration++
 	recycledIndex := -1
 	for index, e := range j.extents {
-		if e.isFree && !e.mustErase && e.size == selected.size && (recycledIndex < 0 || e.freeTime > j.extents[recycledIndex].freeTime) {
+		isUsable := e.isFree && !e.mustErase && !e.isSingleUse && e.size == selected.size && e.layout == selected.layout
+		if isUsable && (recycledIndex < 0 || e.freeTime > j.extents[recycledIndex].freeTime) {
 			recycledIndex = index
 		}
 	}
@@ -174,7 +204,7 @@ func (j *extentJournal) selectExtent(frame *frameBuilder) *extent {
 		return selected
 	}
 	recycled := j.extents[recycledIndex]
-	selected.name, selected.file, selected.hasGarbage = recycled.name, recycled.file, !recycled.isSpare
+	selected.name, selected.file, selected.fileID, selected.hasGarbage = recycled.name, recycled.file, recycled.fileID, !recycled.isSpare
 	j.extents[recycledIndex], *open = selected, selected
 	j.updateExtents()
 	return selected
@@ -190,28 +220,28 @@ func (j *extentJournal) needsSpareExtent() bool {
 	return j.logExtent != nil && j.usedSize < j.config.Capacity && !j.isShortOfSpace() && !j.hasExtent(func(e *extent) bool { return e.isFree })
 }
 
-// createSpareExtent takes the two syncs of a file's creation off the path of a commit.
+// createSpareExtent takes the syncs of a file's creation off the path of a commit.
 func (j *extentJournal) createSpareExtent(name string) error {
-	file, err := j.config.Disk.Create(name, j.config.ExtentSize)
+	spare := &extent{layout: j.chooseLayout(), name: name, size: j.config.ExtentSize, isFree: true, isSpare: true}
+	err := j.createFile(spare)
 	if err == nil {
-		j.runLocked(func() {
-			j.extents = append(j.extents, &extent{name: name, file: file, size: j.config.ExtentSize, isFree: true, isSpare: true})
-		})
+		j.runLocked(func() { j.extents = append(j.extents, spare) })
 	}
 	return err
 }
 
 // writeFrame writes and syncs frame at the end of e. Its last repairSize bytes count as repair.
 func (j *extentJournal) writeFrame(e *extent, frame *frameBuilder, cause device.Cause, repairSize int) error {
-	blocks := frame.encodeFrame(j.journalID, e.generation)
+	offset := e.getFileOffset(e.writeOffset)
+	blocks := frame.encodeFrame(j.journalID, e.generation, offset)
 	split := len(blocks) - min(len(blocks), device.RoundUp(repairSize))
 	if split > 0 {
-		if err := e.file.WriteAt(blocks[:split], e.writeOffset, cause); err != nil {
+		if err := e.file.WriteAt(blocks[:split], offset, cause); err != nil {
 			return err
 		}
 	}
 	if split < len(blocks) {
-		if err := e.file.WriteAt(blocks[split:], e.writeOffset+int64(split), device.CauseRepair); err != nil {
+		if err := e.file.WriteAt(blocks[split:], offset+int64(split), device.CauseRepair); err != nil {
 			return err
 		}
 	}
@@ -262,7 +292,7 @@ func (j *extentJournal) updateCapacity() error {
 		for _, e := range j.extents {
 			size := e.size
 			if j.isOpen(e) || e.isSpare {
-				size = e.writeOffset
+				size = e.getFileOffset(e.writeOffset)
 			}
 			available += size
 			if e.logEnd > j.logStart {

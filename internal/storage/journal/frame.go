@@ -14,18 +14,22 @@ const (
 	formatVersion = 1
 	// splitFrameVersion is that of a frame whose first payload is split.
 	splitFrameVersion = 2
-	frameHeaderSize   = 46
-	checksumSize      = 4
-	maxLogOverhead    = 5
-	maxDescriptorSize = 45
+	// stampedFrameVersion is that of every frame of a stamped extent. Its first payload may be split.
+	stampedFrameVersion = 3
+	frameHeaderSize     = 46
+	checksumSize        = 4
+	maxLogOverhead      = 5
+	maxDescriptorSize   = 45
 )
 
 // frameHeader is the decoded header of a frame.
 type frameHeader struct {
+	layout
 	version          byte
 	isMove           bool
 	journalID        uint64
-	generation       uint64
+	generation       uint32
+	fileID           uint32
 	firstSequence    Sequence
 	recordCount      int
 	payloadsSize     int
@@ -37,13 +41,15 @@ func (h *frameHeader) getEndSequence() Sequence { return h.firstSequence + Seque
 
 func (h *frameHeader) getUnpaddedSize() int { return frameHeaderSize + h.payloadsSize + h.metadataSize }
 
-func (h *frameHeader) getSize() int64 { return int64(device.RoundUp(h.getUnpaddedSize())) }
+func (h *frameHeader) getSize() int64 {
+	return int64(h.getUnpaddedSize() + h.getPadding(h.getUnpaddedSize()))
+}
 
 // encode overwrites the start of buffer.
 func (h *frameHeader) encode(buffer []byte) {
 	header := wire.AppendBool(append(buffer[:0], h.version), h.isMove)
 	header = wire.AppendUint64(header, h.journalID)
-	header = wire.AppendUint64(header, h.generation)
+	header = wire.AppendUint32(wire.AppendUint32(header, h.generation), h.fileID)
 	header = wire.AppendUint64(header, uint64(h.firstSequence))
 	header = wire.AppendUint32(header, uint32(h.recordCount))
 	header = wire.AppendUint32(header, uint32(h.payloadsSize))
@@ -56,11 +62,12 @@ func (h *frameHeader) encode(buffer []byte) {
 func decodeFrameHeader(content []byte, journalID uint64) (frameHeader, bool) {
 	reader := wire.NewReader(content)
 	version := reader.Byte()
-	if version != formatVersion && version != splitFrameVersion {
+	if version < formatVersion || version > stampedFrameVersion {
 		return frameHeader{}, false
 	}
 	header := frameHeader{
-		version: version, isMove: reader.Bool(), journalID: reader.Uint64(), generation: reader.Uint64(),
+		layout: layout{isStamped: version == stampedFrameVersion}, version: version,
+		isMove: reader.Bool(), journalID: reader.Uint64(), generation: reader.Uint32(), fileID: reader.Uint32(),
 		firstSequence: Sequence(reader.Uint64()), recordCount: int(reader.Uint32()),
 		payloadsSize: int(reader.Uint32()), metadataSize: int(reader.Uint32()), metadataChecksum: reader.Uint32(),
 	}
@@ -77,12 +84,22 @@ func hasNewerFrame(content []byte, journalID uint64) bool {
 	const journalIDOffset, checksumOffset = 2, frameHeaderSize - checksumSize
 	for offset := 0; offset+frameHeaderSize <= len(content); offset += device.BlockSize {
 		header := content[offset:]
-		if header[0] > splitFrameVersion && binary.LittleEndian.Uint64(header[journalIDOffset:]) == journalID &&
+		if header[0] > stampedFrameVersion && binary.LittleEndian.Uint64(header[journalIDOffset:]) == journalID &&
 			binary.LittleEndian.Uint32(header[checksumOffset:]) == wire.Checksum(header[:checksumOffset]) {
 			return true
 		}
 	}
 	return false
+}
+
+// findLayout takes the bytes of a file, and returns the layout of its first frame.
+func findLayout(stored []byte, journalID uint64) layout {
+	for offset := 0; offset < len(stored); offset += device.BlockSize {
+		if header, isValid := decodeFrameHeader(stored[offset:], journalID); isValid {
+			return header.layout
+		}
+	}
+	return layout{}
 }
 
 // frameBuilder assembles one frame.
@@ -95,11 +112,15 @@ type frameBuilder struct {
 	// bytes of the next frame.
 	headSize int
 	filler   []byte
+	// encoded is the result of encodeFrame, which moves the payloads.
+	encoded []byte
 }
 
-func newFrameBuilder(buffer *frameBuffer, sizeLimit int) frameBuilder {
+// newFrameBuilder returns a frame that takes at most fileSize bytes of its file.
+func newFrameBuilder(buffer *frameBuffer, fileSize int, frameLayout layout) frameBuilder {
 	buffer.logs, buffer.descriptors = buffer.logs[:0], buffer.descriptors[:0]
-	return frameBuilder{frameBuffer: buffer, sizeLimit: sizeLimit}
+	sizeLimit := fileSize / device.BlockSize * frameLayout.getBlockSize()
+	return frameBuilder{frameHeader: frameHeader{layout: frameLayout}, frameBuffer: buffer, sizeLimit: sizeLimit}
 }
 
 func (b *frameBuilder) releaseBuffer() {
@@ -130,20 +151,29 @@ func (b *frameBuilder) addPayload(payload *storedPayload) []byte {
 	return b.blocks[frameHeaderSize+b.payloadsSize-payload.size:][:payload.size]
 }
 
-// encodeFrame returns the padded frame.
-func (b *frameBuilder) encodeFrame(journalID, generation uint64) []byte {
+// encodeFrame returns the blocks to write at fileOffset. A further call must have the same arguments.
+func (b *frameBuilder) encodeFrame(journalID uint64, generation uint32, fileOffset int64) []byte {
+	if b.encoded != nil {
+		return b.encoded
+	}
 	frame := b.blocks[:b.getSize()]
 	metadata := frame[frameHeaderSize+b.payloadsSize:][:b.metadataSize]
 	copy(metadata[copy(metadata, b.logs):], b.descriptors)
 	clear(frame[b.getUnpaddedSize():])
 	copy(frame[len(frame)-len(b.filler):], b.filler)
 	b.version = formatVersion
-	if b.headSize > 0 {
+	if b.isStamped {
+		b.version = stampedFrameVersion
+	} else if b.headSize > 0 {
 		b.version = splitFrameVersion
 	}
 	b.journalID, b.generation, b.metadataChecksum = journalID, generation, wire.Checksum(metadata)
 	b.encode(frame)
-	return frame
+	b.encoded = b.blocks[:b.getFileOffset(b.getSize())]
+	if b.isStamped {
+		stampSectors(b.encoded, journalID, generation, fileOffset)
+	}
+	return b.encoded
 }
 
 // scannedFrame is a frame with a valid header. It does not refer to the scanned content.
@@ -162,13 +192,13 @@ type scannedFrame struct {
 func (f *scannedFrame) isIntact() bool { return f.hasValidMetadata && len(f.corruptPayloads) == 0 }
 
 // scanFrames returns the frames of the highest generation in the content of an extent.
-func scanFrames(content []byte, journalID uint64) []*scannedFrame {
+func (l layout) scanFrames(content []byte, journalID uint64) []*scannedFrame {
 	var frames []*scannedFrame
-	var generation uint64
+	var generation uint32
 	for offset := int64(0); offset < int64(len(content)); {
 		header, isValid := decodeFrameHeader(content[offset:], journalID)
-		if !isValid || header.generation < generation {
-			offset += device.BlockSize
+		if !isValid || header.layout != l || header.generation < generation {
+			offset += int64(l.getBlockSize())
 			continue
 		}
 		if header.generation > generation {
@@ -206,7 +236,7 @@ func (f *scannedFrame) decodeBody(content []byte) {
 		payloads = append(payloads, payload)
 		headSize += payload.size
 	}
-	isSplit := f.version == splitFrameVersion && headSize > 0 && headSize <= payloads[0].size && int64(headSize) < f.offset
+	isSplit := f.version >= splitFrameVersion && headSize > 0 && headSize <= payloads[0].size && int64(headSize) < f.offset
 	f.isUndecodable = reader.Err() != nil || headSize != 0 && !isSplit
 	if f.isUndecodable {
 		return

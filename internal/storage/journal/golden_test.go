@@ -9,12 +9,20 @@ import (
 	"stripeseal/internal/testing/golden"
 )
 
-func TestGoldenFrame(t *testing.T) {
+func buildGoldenFrame(frameLayout layout) frameBuilder {
 	content := []byte("payload")
-	builder := newFrameBuilder(takePooledBuffer(device.BlockSize), device.BlockSize)
+	builder := newFrameBuilder(takePooledBuffer(device.BlockSize), device.BlockSize, frameLayout)
 	builder.addLog(5, []byte("log"))
 	copy(builder.addPayload(&storedPayload{id: PayloadID{Shard: 1, Term: 2, Index: 3}, sequence: 5, size: len(content), checksum: wire.Checksum(content)}), content)
-	golden.Check(t, "frame", builder.encodeFrame(7, 4)[:builder.getUnpaddedSize()])
+	return builder
+}
+
+func TestGoldenFrame(t *testing.T) {
+	builder := buildGoldenFrame(layout{})
+	golden.Check(t, "frame", builder.encodeFrame(7, 4, 0)[:builder.getUnpaddedSize()])
+	builder = buildGoldenFrame(layout{isStamped: true})
+	builder.fileID = 9
+	golden.Check(t, "stamped-frame", builder.encodeFrame(7, 4, device.BlockSize)[:device.SectorSize])
 }
 
 func TestGoldenManifest(t *testing.T) {

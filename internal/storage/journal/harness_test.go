@@ -19,14 +19,15 @@ const testExtentSize = 64 << 10
 // harness runs one journal after another on one MemoryDisk.
 type harness struct {
 	Journal
-	t        *testing.T
-	world    *sim.World
-	main     *sim.Process
-	process  *sim.Process
-	disk     *device.MemoryDisk
-	capacity int64
-	replayed map[Sequence][]byte
-	failures []error
+	t         *testing.T
+	world     *sim.World
+	main      *sim.Process
+	process   *sim.Process
+	disk      *device.MemoryDisk
+	capacity  int64
+	replayed  map[Sequence][]byte
+	failures  []error
+	hasLevel3 bool
 }
 
 func runSimulation(t *testing.T, seed uint64, test func(h *harness)) (traceHash uint64) {
@@ -55,6 +56,7 @@ func (h *harness) startOpen(onOpen func(error)) {
 		var err error
 		config := Config{
 			Scheduler: process, Disk: h.disk.Attach(process), Capacity: h.capacity, ExtentSize: testExtentSize,
+			HasLevel3: func() bool { return h.hasLevel3 },
 			OnFailure: func(err error) { h.failures = append(h.failures, err) },
 		}
 		var previous Sequence

@@ -8,7 +8,7 @@ import (
 // FrameInfo describes one frame.
 type FrameInfo struct {
 	Extent     string
-	Generation uint64
+	Generation uint32
 	Offset     int64
 	Size       int64
 	// PaddingSize is the part of Size that only aligns the next frame.
@@ -47,7 +47,7 @@ func ListFrames(scheduler sched.Scheduler, disk device.Disk) ([]FrameInfo, error
 	for _, e := range scanned {
 		for _, frame := range e.frames {
 			info := FrameInfo{
-				Extent: e.name, Generation: frame.generation, Offset: frame.offset, Size: frame.getSize(),
+				Extent: e.name, Generation: frame.generation, Offset: e.getFileOffset(frame.offset), Size: e.getFileOffset(frame.getSize()),
 				PaddingSize: frame.getSize() - int64(frame.getUnpaddedSize()), IsMove: frame.isMove,
 				FirstSequence: frame.firstSequence, RecordCount: frame.recordCount,
 				IsLogReleased:    frame.getEndSequence() <= content.logStart,

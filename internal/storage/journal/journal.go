@@ -3,6 +3,7 @@ package journal
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/base/sched"
@@ -46,6 +47,8 @@ type Config struct {
 	OnCorruptPayload func(PayloadID)
 	// GetIndexSize, if not nil, returns the size of the index on the same file system. It must not block.
 	GetIndexSize func() int64
+	// HasLevel3, if not nil, reports whether frames may be stamped. It must not block.
+	HasLevel3 func() bool
 }
 
 func (c *Config) applyDefaults() error {
@@ -79,6 +82,9 @@ type extentJournal struct {
 	buffers       contiguousBuffers
 	// manifestLock serializes the writes of manifestFile.
 	manifestLock *sched.Semaphore
+	isStamping   atomic.Bool
+	// isStopping is set by a record with IsFinal.
+	isStopping atomic.Bool
 
 	mutex   sync.Mutex
 	failure error
@@ -99,13 +105,15 @@ type extentJournal struct {
 	manifest manifest
 
 	payloads map[PayloadID]*storedPayload
+	// lastPayloadTime is when a payload was last appended.
+	lastPayloadTime time.Duration
 
 	extents []*extent
 	// logExtent and moveExtent receive the next frames. Either may be nil.
 	logExtent      *extent
 	moveExtent     *extent
 	nextNumber     uint64
-	nextGeneration uint64
+	nextGeneration uint32
 
 	usedSize        int64
 	logPinnedSize   int64

@@ -395,7 +395,7 @@ func FuzzFrameBody(f *testing.F) {
 		content := make([]byte, header.getSize())
 		header.encode(content)
 		copy(content[frameHeaderSize+header.payloadsSize:], metadata)
-		for _, frame := range scanFrames(content, 0) {
+		for _, frame := range (layout{}).scanFrames(content, 0) {
 			for _, payload := range frame.payloads {
 				if payload.offset+int64(payload.size) > int64(len(content)) {
 					t.Fatalf("payload %+v is outside the frame", payload)

@@ -75,12 +75,12 @@ func (j *extentJournal) evacuateExtent(source *extent) error {
 }
 
 func (m *mover) copyLog(source *extent, logStart Sequence) error {
-	content, err := readPrefix(source.file, source.writeOffset, device.CauseJournalMove)
+	content, err := source.readContent(0, int(source.writeOffset), device.CauseJournalMove)
 	if err != nil {
 		return err
 	}
 	logs := map[Sequence][]byte{}
-	collectLogs(logs, scanFrames(content, m.journal.journalID), logStart)
+	collectLogs(logs, source.scanFrames(content, m.journal.journalID), logStart)
 	for _, logRange := range source.logRanges {
 		for sequence := max(logRange.first, logStart); sequence < logRange.end; sequence++ {
 			log, isFound := logs[sequence]
@@ -104,7 +104,7 @@ func (m *mover) copyLog(source *extent, logStart Sequence) error {
 // copyPayload sets aside a corrupt payload instead of copying it. Only a move changes the
 // offset of an attached payload, so the read needs no mutex.
 func (m *mover) copyPayload(source *extent, payload *storedPayload) error {
-	content, err := payload.readRange(source.file, 0, payload.size, device.CauseJournalMove)
+	content, err := payload.readRange(source, 0, payload.size, device.CauseJournalMove)
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (m *mover) reserveCapacity(encodedSize int) error {
 	if err := m.flushFrame(); err != nil {
 		return err
 	}
-	m.frame = m.journal.startFrame(encodedSize)
+	m.frame = m.journal.startFrame(encodedSize, m.journal.chooseLayout())
 	m.frame.isMove = true
 	return nil
 }

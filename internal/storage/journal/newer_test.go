@@ -20,7 +20,7 @@ func TestLastFrameOfANewerVersionIsNotTakenForATornOne(t *testing.T) {
 		h.requireNoError(err)
 		block := device.AllocateBuffer(device.BlockSize)
 		h.requireNoError(file.ReadAt(block, last.Offset, device.CauseJournal))
-		block[0] = splitFrameVersion + 1
+		block[0] = stampedFrameVersion + 1
 		header := block[:frameHeaderSize-checksumSize]
 		wire.AppendUint32(header, wire.Checksum(header))
 		h.requireNoError(errors.Join(file.WriteAt(block, last.Offset, device.CauseJournal), file.Sync()))

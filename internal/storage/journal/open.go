@@ -19,6 +19,9 @@ type scannedExtent struct {
 	*extent
 	number uint64
 	frames []*scannedFrame
+	// blocks and actualFileID are set for a stamped extent.
+	blocks       []blockState
+	actualFileID uint32
 }
 
 // Open recovers the journal on config.Disk, or creates one. Before it returns, it calls replay
@@ -64,10 +67,19 @@ func (j *extentJournal) recoverState(replay func(Sequence, []byte) error) error 
 	for _, e := range scanned {
 		j.extents = append(j.extents, e.extent)
 		j.nextNumber, j.nextGeneration = max(j.nextNumber, e.number+1), max(j.nextGeneration, e.generation+1)
+		for _, state := range e.blocks {
+			j.nextGeneration = max(j.nextGeneration, state.maxGeneration+1)
+		}
+		if e.isStamped {
+			j.isStamping.Store(true)
+		}
 	}
-	tail, isTorn := findTail(scanned, j.manifest)
+	tail, isTorn := findTail(scanned), false
 	j.nextSequence = max(j.logStart, j.manifest.syncedSequence+1)
 	if tail != nil {
+		if isTorn, err = tail.checkEnd(j.manifest.syncedSequence); err != nil {
+			return err
+		}
 		j.logExtent = tail.extent
 		if last := tail.frames[len(tail.frames)-1]; isTorn {
 			j.nextSequence = max(j.nextSequence, last.firstSequence)
@@ -84,7 +96,7 @@ func (j *extentJournal) recoverState(replay func(Sequence, []byte) error) error 
 	if err := j.setAsideScanned(scanned); err != nil {
 		return err
 	}
-	if err := j.persistRecovery(isTorn); err != nil {
+	if err := j.persistRecovery(tail, isTorn); err != nil {
 		return err
 	}
 	for sequence := j.logStart; sequence < j.nextSequence; sequence++ {
@@ -145,19 +157,36 @@ func (e *scannedExtent) scanFile(disk device.Disk, journalID uint64) (err error)
 		return err
 	}
 	e.size = e.file.Size()
-	content, err := readPrefix(e.file, e.size, device.CauseJournal)
-	if e.frames = scanFrames(content, journalID); len(e.frames) > 0 {
+	content, err := readFileRange(e.file, 0, e.size, device.CauseJournal)
+	if err != nil {
+		return err
+	}
+	isNewer := hasNewerFrame(content, journalID)
+	if e.layout = findLayout(content, journalID); e.isStamped {
+		if e.blocks, err = scanBlocks(e.file, content, journalID); err != nil {
+			return err
+		}
+		if e.actualFileID, err = getFileID(e.file); err != nil {
+			return err
+		}
+		content = removeStamps(content)
+	}
+	if e.frames = e.scanFrames(content, journalID); len(e.frames) > 0 {
 		last := e.frames[len(e.frames)-1]
 		e.generation, e.isMove, e.writeOffset = last.generation, last.isMove, last.offset+last.getSize()
+		if e.frames[0].fileID == e.actualFileID && !slices.ContainsFunc(e.blocks, blockState.isDamaged) {
+			e.fileID = e.actualFileID
+		}
 	}
-	if hasNewerFrame(content, journalID) || slices.ContainsFunc(e.frames, func(frame *scannedFrame) bool { return frame.isUndecodable }) {
+	e.isSingleUse = e.isStamped && e.fileID == noFileID
+	if isNewer || slices.ContainsFunc(e.frames, func(frame *scannedFrame) bool { return frame.isUndecodable }) {
 		return fmt.Errorf("%w: %s has a frame of an unknown format", device.ErrNewerFormat, e.name)
 	}
-	return err
+	return nil
 }
 
-// findTail returns the extent that ends with the writer's last frame, and whether that is torn.
-func findTail(scanned []*scannedExtent, content manifest) (tail *scannedExtent, isTorn bool) {
+// findTail returns the extent that ends with the writer's last frame.
+func findTail(scanned []*scannedExtent) (tail *scannedExtent) {
 	var last *scannedFrame
 	for _, e := range scanned {
 		if len(e.frames) == 0 || e.isMove {
@@ -167,7 +196,7 @@ func findTail(scanned []*scannedExtent, content manifest) (tail *scannedExtent, 
 			tail, last = e, frame
 		}
 	}
-	return tail, last != nil && !last.isIntact() && last.firstSequence > content.syncedSequence
+	return tail
 }
 
 func collectLogs(logs map[Sequence][]byte, frames []*scannedFrame, logStart Sequence) {
@@ -217,8 +246,8 @@ func (j *extentJournal) loadFrames(scanned []*scannedExtent) map[Sequence][]byte
 
 // persistRecovery makes this recovery's decisions final. A process that died without a power
 // loss leaves unsynced bytes readable, so every file is synced. Then the manifest confirms the
-// accepted records, and the header of a torn frame is overwritten.
-func (j *extentJournal) persistRecovery(isTorn bool) error {
+// accepted records, and a torn frame is overwritten.
+func (j *extentJournal) persistRecovery(tail *scannedExtent, isTorn bool) error {
 	if err := j.manifestFile.Sync(); err != nil {
 		return err
 	}
@@ -232,11 +261,8 @@ func (j *extentJournal) persistRecovery(isTorn bool) error {
 			return err
 		}
 	}
-	if !isTorn {
+	if tail == nil {
 		return nil
 	}
-	if err := j.logExtent.file.WriteAt(device.AllocateBuffer(device.BlockSize), j.logExtent.writeOffset, device.CauseJournal); err != nil {
-		return err
-	}
-	return j.logExtent.file.Sync()
+	return tail.eraseTornFrame(j.journalID, isTorn)
 }

@@ -142,7 +142,7 @@ func (j *extentJournal) readPinned(payload *storedPayload, offset, length int, c
 	if payload.extent == nil {
 		return sliceParts(payload.parts, offset, length), nil
 	}
-	return payload.readRange(payload.extent.file, offset, length, cause)
+	return payload.readRange(payload.extent, offset, length, cause)
 }
 
 // sliceParts returns a range of the concatenation of parts.

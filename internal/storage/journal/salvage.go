@@ -56,7 +56,7 @@ func readJournalID(disk device.Disk, extentName string) (journalID uint64, isVal
 		return 0, false
 	}
 	defer file.Close()
-	content, err := readPrefix(file, file.Size(), device.CauseRepair)
+	content, err := readFileRange(file, 0, file.Size(), device.CauseRepair)
 	if err != nil || len(content) < frameHeaderSize {
 		return 0, false
 	}
@@ -96,7 +96,7 @@ func (s *Salvage) VisitPayloads(shard clustermap.ShardID, visit func(payload Pay
 	}
 	slices.SortStableFunc(found, func(a, b *storedPayload) int { return cmp.Compare(b.sequence, a.sequence) })
 	for _, payload := range found {
-		content, err := payload.readRange(payload.extent.file, 0, payload.size, device.CauseRepair)
+		content, err := payload.readRange(payload.extent, 0, payload.size, device.CauseRepair)
 		if err != nil || wire.Checksum(content) != payload.checksum {
 			continue
 		}

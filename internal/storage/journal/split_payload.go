@@ -10,14 +10,12 @@ import (
 // isSplittable leaves out whole payloads, which are all that feature level 1 has.
 func isSplittable(fragment uint8) bool { return fragment != 0 }
 
-func getPadding(size int) int { return device.RoundUp(size) - size }
-
 // fillPadding ends the frame with the head of next, and returns the size of that head.
 func (b *frameBuilder) fillPadding(next *storedPayload) int {
 	if !isSplittable(next.fragment) || next.isReleased {
 		return 0
 	}
-	b.filler = sliceParts(next.parts, 0, min(getPadding(b.getUnpaddedSize()), next.size))
+	b.filler = sliceParts(next.parts, 0, min(b.getPadding(b.getUnpaddedSize()), next.size))
 	return len(b.filler)
 }
 
@@ -37,19 +35,18 @@ func (p *storedPayload) getRanges(offset, length int) (headOffset, restOffset in
 	return start - frameHeaderSize, start + int64(headLength), headLength
 }
 
-// readRange reads length bytes at offset of the payload from the file of its extent.
-func (p *storedPayload) readRange(file device.File, offset, length int, cause device.Cause) ([]byte, error) {
-	content := make([]byte, length)
+// readRange reads length bytes at offset of the payload from its extent.
+func (p *storedPayload) readRange(source *extent, offset, length int, cause device.Cause) ([]byte, error) {
 	headOffset, restOffset, headLength := p.getRanges(offset, length)
-	if headLength > 0 {
-		if err := file.ReadAt(content[:headLength], headOffset, cause); err != nil {
-			return nil, err
-		}
+	if headLength == 0 {
+		return source.readContent(restOffset, length, cause)
 	}
-	if err := file.ReadAt(content[headLength:], restOffset, cause); err != nil {
+	content, err := source.readContent(headOffset, frameHeaderSize+length, cause)
+	if err != nil {
 		return nil, err
 	}
-	return content, nil
+	copy(content[frameHeaderSize:], content[:headLength])
+	return content[frameHeaderSize:], nil
 }
 
 // findParts returns the two parts of the payload in the content of its extent.

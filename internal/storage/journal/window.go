@@ -76,8 +76,8 @@ func (w *commitWindow) maySplit(timing *frameTiming, record *Record, now time.Du
 	return record.MaxDelay <= 0 && timing.window == w.length && now < timing.deadline && now-timing.firstArrival >= w.length*3/8
 }
 
-// addRecord updates timing for a record that arrives now and brings its frame to frameSize.
-func (w *commitWindow) addRecord(timing *frameTiming, record *Record, now time.Duration, frameSize int) {
+// addRecord updates timing for a record that arrives now and brings its frame to frameSize and padding.
+func (w *commitWindow) addRecord(timing *frameTiming, record *Record, now time.Duration, frameSize, padding int) {
 	maxDelay := record.MaxDelay
 	if maxDelay <= 0 {
 		isIndependent, isMeasured := false, false
@@ -99,7 +99,7 @@ func (w *commitWindow) addRecord(timing *frameTiming, record *Record, now time.D
 		timing.urgentCount++
 		timing.payloadCount += min(len(record.Payloads), 1)
 		maxDelay = timing.window
-		if isMeasured || timing.window > 0 && getPadding(frameSize) <= getStopPadding(now-timing.firstArrival, timing.window) {
+		if isMeasured || timing.window > 0 && padding <= getStopPadding(now-timing.firstArrival, timing.window) {
 			maxDelay = 0
 		}
 	}

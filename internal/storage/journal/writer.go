@@ -77,10 +77,16 @@ func (j *extentJournal) enqueueRecord(record *Record, payloadsSize int) (Sequenc
 	frame.queuedSize += int64(size)
 	j.queuedSize += int64(size)
 	previousDeadline := frame.timing.deadline
-	j.window.addRecord(&frame.timing, record, now, frame.getUnpaddedSize()-frame.offeredSize)
+	frameSize := frame.getUnpaddedSize() - frame.offeredSize
+	j.window.addRecord(&frame.timing, record, now, frameSize, frame.getPadding(frameSize))
 	isExempt := len(record.Payloads) == 0
 	if isExempt {
 		j.lastExemptSequence = sequence
+	} else {
+		j.lastPayloadTime = now
+	}
+	if record.IsFinal {
+		j.isStopping.Store(true)
 	}
 	if frame.timing.deadline < previousDeadline || isExempt && j.usedSize >= j.config.Capacity {
 		j.writerSignal.Notify()
@@ -93,7 +99,7 @@ func (j *extentJournal) getFillingFrame(record *Record, size int, now time.Durat
 	encodedSize, offeredSize := size+maxLogOverhead+len(record.Payloads)*maxDescriptorSize, 0
 	if len(j.queue) > 0 {
 		last := j.queue[len(j.queue)-1]
-		padding := getPadding(last.getUnpaddedSize() - last.offeredSize)
+		padding := last.getPadding(last.getUnpaddedSize() - last.offeredSize)
 		if size > padding && len(record.Payloads) > 0 && isSplittable(record.Payloads[0].Fragment) && j.window.maySplit(&last.timing, record, now) {
 			offeredSize = min(padding, wire.SumLengths(record.Payloads[0].Parts))
 		} else if last.hasCapacity(encodedSize) {
@@ -102,19 +108,25 @@ func (j *extentJournal) getFillingFrame(record *Record, size int, now time.Durat
 		j.writerSignal.Notify()
 	}
 	frame := &queuedFrame{timing: frameTiming{deadline: sched.Forever}, offeredSize: offeredSize}
-	if frameHeaderSize+encodedSize <= j.frameLimit {
-		frame.frameBuilder = newFrameBuilder(j.buffers.take(j.frameLimit, j.queuedSize), j.frameLimit)
+	if frameLayout := j.chooseLayout(); frameLayout.getFrameFileSize(encodedSize) <= j.frameLimit {
+		frame.frameBuilder = newFrameBuilder(j.buffers.take(j.frameLimit, j.queuedSize), j.frameLimit, frameLayout)
 	} else {
-		frame.frameBuilder = j.startFrame(encodedSize)
+		frame.frameBuilder = j.startFrame(encodedSize, frameLayout)
 	}
 	j.queue = append(j.queue, frame)
 	return frame
 }
 
 // startFrame returns an empty frame with space for at least encodedSize bytes.
-func (j *extentJournal) startFrame(encodedSize int) frameBuilder {
-	sizeLimit := max(j.frameLimit, device.RoundUp(frameHeaderSize+encodedSize))
-	return newFrameBuilder(takePooledBuffer(sizeLimit), sizeLimit)
+func (j *extentJournal) startFrame(encodedSize int, frameLayout layout) frameBuilder {
+	fileSize := max(j.frameLimit, frameLayout.getFrameFileSize(encodedSize))
+	return newFrameBuilder(takePooledBuffer(fileSize), fileSize, frameLayout)
+}
+
+// getFrameFileSize returns the bytes that a frame with encodedSize bytes of records takes in a file.
+func (l layout) getFrameFileSize(encodedSize int) int {
+	size := frameHeaderSize + encodedSize
+	return int(l.getFileOffset(int64(size + l.getPadding(size))))
 }
 
 func (j *extentJournal) runWriter() {
@@ -159,6 +171,7 @@ func (j *extentJournal) commitFrame(frame *queuedFrame) error {
 		latency.JournalSync.Record(j.config.Scheduler.Now() - startTime)
 	}
 	frame.releaseBuffer()
+	mustConfirm := false
 	j.runLocked(func() {
 		if err = j.failure; err != nil {
 			return
@@ -167,6 +180,10 @@ func (j *extentJournal) commitFrame(frame *queuedFrame) error {
 			j.confirmationTime = j.config.Scheduler.Now() + idleTime
 			j.cleanerSignal.Notify()
 		}
+		// Open looks for this frame only if the manifest makes it miss an earlier record of the same extent.
+		isProvable := destination.provesEnd && j.logStart < frame.firstSequence
+		mustConfirm = frame.needsConfirmation && !isProvable
+		destination.provesEnd = frame.fileID != noFileID && (isProvable || mustConfirm)
 		j.completeFrame(destination, &frame.frameBuilder)
 		for _, payload := range frame.replaced {
 			j.releasePayload(payload)
@@ -177,7 +194,7 @@ func (j *extentJournal) commitFrame(frame *queuedFrame) error {
 		j.window.completeFrame(&frame.timing)
 		j.advanceLogStart()
 	})
-	if err == nil && frame.needsConfirmation {
+	if err == nil && mustConfirm {
 		err = j.confirmDurable()
 	}
 	if err != nil {
@@ -197,6 +214,9 @@ func (j *extentJournal) persistFrame(frame *queuedFrame) (destination *extent, e
 			destination, err = j.acquireExtent(&frame.frameBuilder)
 			if destination != nil {
 				j.splitPayloads(frame, destination)
+				if !j.isStopping.Load() {
+					frame.fileID = destination.fileID
+				}
 			}
 		}
 		if destination != nil {
