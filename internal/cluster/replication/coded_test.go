@@ -278,3 +278,37 @@ func TestLateVoteAllowsTheRemovalOfAnUndecodableEntry(t *testing.T) {
 		})
 	}
 }
+
+func TestStalledSSDOfTheLeaderCostsOneHedge(t *testing.T) {
+	for code := StagingCode(1); code <= maxDataCount; code++ {
+		options := oneCodedGroup
+		options.config.StagingCode = code
+		runCluster(t, 1, options, func(c *testCluster) {
+			c.sleepFor(3 * time.Second)
+			c.commitPuts(0, 20, 1000)
+			c.nodes[0].disk.InjectDelay(80 * time.Millisecond)
+			var worst time.Duration
+			stallTime := c.world.Now()
+			for range 30 {
+				startTime := c.world.Now()
+				c.commitPuts(0, 1, 1000)
+				worst = max(worst, c.world.Now()-startTime)
+			}
+			if total := c.world.Now() - stallTime; worst > 10*time.Millisecond || total > 50*time.Millisecond {
+				t.Errorf("%v: 30 puts took %v, and the slowest %v; expected at most 50 ms and 10 ms", code, total, worst)
+			}
+			// The leader has applied entries that its journal loses.
+			retained := c.nodes[0].getMachine(0).retained
+			c.crashNode(c.nodes[0])
+			for _, reference := range retained[20:] {
+				if count := c.countCopies(0, reference); count < clustermap.PayloadCopyCount {
+					t.Errorf("%v: payload %+v has %d copies without the leader, expected 3", code, reference, count)
+				}
+			}
+			c.nodes[0].disk.InjectDelay(0)
+			c.startStoppedNodes()
+			c.waitForConvergence()
+			c.readAllPayloads()
+		})
+	}
+}

@@ -131,11 +131,15 @@ func (r *replica) selectActiveFollowers(size int, limit int64, dataCountLimit in
 		}
 	}
 	var selected memberSet
-	dataCount = max(min(dataCountLimit, 1+fastCount-toleratedFailureCount), 1)
+	ownCount := 1
+	if fastCount > toleratedFailureCount && r.host.isJournalLate() {
+		ownCount = 0
+	}
+	dataCount = max(min(dataCountLimit, ownCount+fastCount-toleratedFailureCount), 1)
 	hasCapacity = true
 	for rank := uint8(rankFast); rank < rankUnusable; rank++ {
 		for index := range r.leader.followers {
-			if ranks[index] == rank && 1+selected.getCount() < dataCount+toleratedFailureCount {
+			if ranks[index] == rank && ownCount+selected.getCount() < dataCount+toleratedFailureCount {
 				selected |= 1 << index
 				hasCapacity = hasCapacity && rank != rankFull
 			}
@@ -167,8 +171,8 @@ func (r *replica) getHedgeDelay() time.Duration {
 	return min(max(min(longest, 3*shortest), minHedgeDelay), maxHedgeDelay)
 }
 
-// getScaledHedgeDelay is longer unless exactly one active follower is late, because the cause is
-// then probably on this node.
+// getScaledHedgeDelay is longer unless only the leader's journal or exactly one active follower is late, because
+// the cause is then probably this node's CPU or network.
 func (r *replica) getScaledHedgeDelay() time.Duration {
 	lateCount := 0
 	for _, f := range r.leader.followers {
@@ -176,7 +180,7 @@ func (r *replica) getScaledHedgeDelay() time.Duration {
 			lateCount++
 		}
 	}
-	if lateCount != 1 {
+	if lateCount > 1 || lateCount == 0 && r.leader.coded.durableIndex > r.commit {
 		return 3 * r.getHedgeDelay()
 	}
 	return r.getHedgeDelay()

@@ -115,6 +115,8 @@ type Host struct {
 	// idle peers would save each other's journal positions forever.
 	positionSequence    atomic.Uint64
 	hasUnsavedPositions atomic.Bool
+	// lateSequence is the last record whose sync has delayed a commit.
+	lateSequence atomic.Uint64
 	// payloadSequence is the last record with payloads.
 	payloadSequence           atomic.Uint64
 	space                     atomic.Uint64

@@ -194,7 +194,7 @@ func (r *replica) admitProposal(term uint64, size int64, payloadSize int, usesRe
 	switch {
 	case r.waitsForStore():
 		return 0, errIndexStalled
-	case pendingSize > 0 && pendingSize+size > pendingLimit:
+	case pendingSize > 0 && pendingSize+size > pendingLimit, usage.Queued > maxBacklogSize:
 		return 0, errApplyBacklog
 	case h.isLogFull(usage, 0):
 		return 0, errLogFull

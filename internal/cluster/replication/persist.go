@@ -117,7 +117,7 @@ func (r *replica) persistAppend(m *raftpb.Message) {
 	if hasVoteChanged && r.vote != 0 {
 		r.writes[len(r.writes)-1].hasVote = true
 	}
-	responses := r.sendPreVotes(m.GetResponses())
+	responses := r.allowEarlyApply(r.sendPreVotes(m.GetResponses()))
 	if len(r.writes) == 0 {
 		r.deliverResponses(responses)
 	} else if last := &r.writes[len(r.writes)-1]; last.responses == nil {

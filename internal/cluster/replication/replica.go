@@ -327,6 +327,7 @@ func (r *replica) handleTimer() {
 	defer r.mutex.Unlock()
 	r.deadline.Store(int64(sched.Forever))
 	if r.leader != nil {
+		r.detectLateSync()
 		r.copyLatePayloads()
 	}
 	if r.leader != nil {
