@@ -43,7 +43,7 @@ type clusterUpCommand struct {
 	SlideIndexDelay time.Duration           `placeholder:"6h" help:"Time without a change after which a slide gets its compact slide index."`
 	ReclaimTime     time.Duration           `placeholder:"10m" help:"Time within which segments that are at least one third dead are reclaimed, as far as the write budget allows."`
 	DisablePacing   bool                    `help:"Run compaction and repair at full speed, whatever the foreground load."`
-	StagingCode     replication.StagingCode `placeholder:"3+2" help:"Widest code of staged tiles: 3+2, 2+2 or copies."`
+	StagingCode     replication.StagingCode `placeholder:"auto" help:"Widest code of staged tiles: auto, 3+2, 2+2 or copies."`
 	Pprof           bool                    `help:"Serve pprof on a third port of each node."`
 	TLS             bool                    `name:"tls" help:"Use TLS, with the CA certificate DIR/tls/ca.crt."`
 }

@@ -51,6 +51,8 @@ type clusterOptions struct {
 	config                Config
 	// isCoded makes config.StagingCode apply. Otherwise every payload is stored as copies.
 	isCoded bool
+	// choosesCode keeps a config.StagingCode of 0, which otherwise stands for 3+2.
+	choosesCode bool
 }
 
 // testCluster is a simulated cluster. Group i starts on nodes i+1 to i+5 of the ring.
@@ -74,6 +76,8 @@ func runCluster(t *testing.T, seed uint64, options clusterOptions, scenario func
 	c.initialMap = &clustermap.Map{Version: 1, Settings: clustermap.Settings{RepairDelay: 3 * time.Second}}
 	if !options.isCoded {
 		c.options.config.StagingCode = 1
+	} else if options.config.StagingCode == 0 && !options.choosesCode {
+		c.options.config.StagingCode = maxDataCount
 	}
 	for index := range options.nodeCount {
 		node := &testNode{id: clustermap.NodeID(index + 1), address: fmt.Sprint("node", index+1), ssdImage: c.formatSSD(), knownMap: c.initialMap}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/journal"
 )
 
 // minTimelyCount is the least number of timely acknowledgements between two late ones of a follower
@@ -107,12 +108,12 @@ func (r *replica) forwardAcknowledgements() uint64 {
 }
 
 // getDataCountLimit returns the data fragment count of the widest code that a new entry may use.
-func (r *replica) getDataCountLimit() int {
+func (r *replica) getDataCountLimit(commandSize, payloadSize int, usage journal.Usage) int {
 	isStable := r.isServing() && r.applied.index >= r.leader.pendingConfigIndex && r.table.Load().outgoing == 0
 	if !isStable {
 		return 1
 	}
-	return int(r.host.config.StagingCode)
+	return r.host.config.StagingCode.chooseDataCount(commandSize, payloadSize, usage)
 }
 
 // findCopyTime returns when the first coded entry that only lacks fragments needs a copy entry. One

@@ -41,6 +41,9 @@ func (c *testCluster) sumStagingCounts() (sum StagingCounts) {
 	for _, n := range c.nodes {
 		if n.host != nil {
 			counts := n.host.GetStagingCounts()
+			for code, size := range counts.BytesByCode {
+				sum.BytesByCode[code] += size
+			}
 			sum.CopiedCount += counts.CopiedCount
 			sum.TruncationCount += counts.TruncationCount
 		}
@@ -311,4 +314,27 @@ func TestStalledSSDOfTheLeaderCostsOneHedge(t *testing.T) {
 			c.readAllPayloads()
 		})
 	}
+}
+
+func TestCodeFollowsThePayloadSizeOnlyWhileFramesAreNotShared(t *testing.T) {
+	options := oneCodedGroup
+	options.choosesCode = true
+	runCluster(t, 1, options, func(c *testCluster) {
+		c.sleepFor(3 * time.Second)
+		requireCode := func(size int, expected StagingCode) {
+			before := c.sumStagingCounts().BytesByCode[expected]
+			c.commitPuts(0, 1, size)
+			if c.sumStagingCounts().BytesByCode[expected] == before {
+				t.Errorf("a payload of %d bytes has another code than %v", size, expected)
+			}
+		}
+		c.commitPuts(0, 200, 1000)
+		requireCode(3000, 1)
+		requireCode(6000, 2)
+		requireCode(10_000, 3)
+		requireCode(100_000, 3)
+		sched.RunParallel(c.main, 50, func(int) { c.commitPuts(0, 10, 1000) })
+		requireCode(3000, 3)
+		requireCode(6000, 3)
+	})
 }

@@ -57,8 +57,8 @@ type Config struct {
 	SnapshotChunkSize int
 	// ScrubInterval is the pause between two verifications of all payloads. The default is one hour.
 	ScrubInterval time.Duration
-	// StagingCode is 3+2 by default. Three copies write 1.3 more SSD bytes for each byte, and wait for
-	// fewer voters; see journal/decisions/coded-staging.md.
+	// StagingCode is chosen for each payload by default. Under load that is 3+2. Three copies then write 1.3 more
+	// SSD bytes for each byte, and wait for fewer voters; see journal/decisions/coded-staging.md.
 	StagingCode StagingCode
 }
 
@@ -137,7 +137,6 @@ func Open(config Config) (*Host, error) {
 	config.TruncationLogSize = cmp.Or(config.TruncationLogSize, 64<<20)
 	config.SnapshotChunkSize = cmp.Or(config.SnapshotChunkSize, 256<<10)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, time.Hour)
-	config.StagingCode = cmp.Or(config.StagingCode, maxDataCount)
 	scheduler := config.Scheduler
 	h := &Host{
 		config: config, scheduler: scheduler, structureLock: sched.NewSemaphore(scheduler, 1),

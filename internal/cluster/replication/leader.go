@@ -204,7 +204,7 @@ func (r *replica) admitProposal(term uint64, size int64, payloadSize int, usesRe
 		r.selectActiveFollowers(0, limit, r.leader.dataCount)
 		return 1, nil
 	}
-	dataCount, hasCapacity := r.selectActiveFollowers(payloadSize, limit, r.getDataCountLimit())
+	dataCount, hasCapacity := r.selectActiveFollowers(payloadSize, limit, r.getDataCountLimit(int(size)-payloadSize-entryOverhead, payloadSize, usage))
 	if !hasCapacity || !space.hasCapacity(payloadSize, limit) {
 		return 0, ErrStagingFull
 	}

@@ -107,6 +107,8 @@ type Usage struct {
 	IsDiskNearlyFull bool
 	// MinFreeSize is the free space of the file system below which IsDiskNearlyFull becomes true. An idle journal does not query that space.
 	MinFreeSize int64
+	// LonePayloadShare is the share of recent payloads that had a frame to themselves.
+	LonePayloadShare float64
 }
 
 // Journal is safe for concurrent use. Only ReadPayload, VerifyPayload, Confirm and Erase block.

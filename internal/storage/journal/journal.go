@@ -107,6 +107,7 @@ type extentJournal struct {
 	payloads map[PayloadID]*storedPayload
 	// lastPayloadTime is when a payload was last appended.
 	lastPayloadTime time.Duration
+	lonePayloads    lonePayloadShare
 
 	extents []*extent
 	// logExtent and moveExtent receive the next frames. Either may be nil.
@@ -158,6 +159,7 @@ func (j *extentJournal) GetUsage() Usage {
 		Capacity: j.capacity, Used: j.usedSize + j.queuedSize, LivePayloads: j.livePayloadSize,
 		Queued: j.queuedSize, SinceLogRelease: j.logPinnedSize, ExtentSize: j.config.ExtentSize,
 		IsDiskNearlyFull: j.isDiskNearlyFull, MinFreeSize: j.minFreeSize, FileSystemCapacity: j.fileSystemCapacity,
+		LonePayloadShare: float64(j.lonePayloads),
 	}
 	if j.isWriterOutOfSpace {
 		usage.Capacity = min(j.capacity, max(j.usedSize, j.config.ExtentSize))

@@ -192,6 +192,7 @@ func (j *extentJournal) commitFrame(frame *queuedFrame) error {
 		j.queuedSize -= frame.queuedSize
 		j.isWriterOutOfSpace = false
 		j.window.completeFrame(&frame.timing)
+		j.lonePayloads.addFrame(&frame.frameBuilder)
 		j.advanceLogStart()
 	})
 	if err == nil && mustConfirm {
