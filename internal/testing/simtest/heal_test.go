@@ -78,6 +78,9 @@ func (r *trial) eraseRefusedDisks(current *status.Status) {
 		if !machine.IsRunning() || machine.Node != nil || !r.getState(machine).hasNewAddress || len(machine.SetAside) > 0 {
 			continue
 		}
+		if names, _ := machine.SSD.Clone().Attach(r.Main).List("journal"); len(names) > 0 {
+			continue // Only a node that has joined has a journal.
+		}
 		ownerID := machine.FindDiskOwner()
 		if slices.ContainsFunc(current.Nodes, func(member status.Node) bool {
 			return member.ID == ownerID && member.IsReachable && member.Address != machine.Address
