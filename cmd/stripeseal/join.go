@@ -47,6 +47,8 @@ type joinCommand struct {
 	MayFormat     bool          `help:"Let the node format the capacity disks that have no label and no chunks."`
 	Rack          string        `help:"Replicas and chunks are spread over racks."`
 	S3Port        string        `name:"s3-port" default:"7401" help:"Port of the S3 gateway."`
+
+	IsEncryptionRequired bool `name:"require-encryption" help:"Let the node use only drives that are on dm-crypt."`
 }
 
 func (c *joinCommand) Help() string {
@@ -85,7 +87,7 @@ func (c *joinCommand) createConfig(token authority.JoinToken) error {
 	config := node.GetDefaultConfig()
 	config.ClusterID, config.NodeSecret, config.Seeds, config.Address = token.ClusterID, token.NodeSecret, token.Seeds, token.Address
 	config.S3Address, config.Directory, config.Rack = net.JoinHostPort(host, c.S3Port), c.Directory, c.Rack
-	config.TLS = node.GetDefaultTLSFiles(configDirectory)
+	config.TLS, config.IsEncryptionRequired = node.GetDefaultTLSFiles(configDirectory), c.IsEncryptionRequired
 	if len(c.CapacityDisks) == 0 {
 		return errors.New("a new configuration needs at least one --capacity-disk")
 	}
@@ -95,7 +97,7 @@ func (c *joinCommand) createConfig(token authority.JoinToken) error {
 		}
 		config.CapacityDisks = append(config.CapacityDisks, node.DiskFileConfig{Path: path, Size: c.DiskSize, MayFormat: c.MayFormat})
 	}
-	if err := errors.Join(config.Validate(), durable.MkdirAll(configDirectory, 0o700)); err != nil {
+	if err := errors.Join(config.Validate(), config.CheckEncryption(), durable.MkdirAll(configDirectory, 0o700)); err != nil {
 		return err
 	}
 	if err := errors.Join(token.Save(config.TLS.CertificateFile, config.TLS.KeyFile),

@@ -49,6 +49,9 @@ func (c *nodeRunCommand) Run(ctx context.Context) error {
 	if _, err := config.LoadTLS(); err != nil {
 		return err
 	}
+	if err := config.CheckEncryption(); err != nil {
+		return err
+	}
 	config.NodeSecret, config.AcceptedNodeSecret = "(hidden)", ""
 	fmt.Println("# The configuration is valid.")
 	return toml.NewEncoder(os.Stdout).Encode(config)

@@ -57,6 +57,8 @@ type FileConfig struct {
 	SplitTileCount int64         `toml:"split_tile_count,omitzero"`
 	LogLevel       slog.Level    `toml:"log_level"`
 
+	IsEncryptionRequired bool `toml:"require_encryption,omitempty"`
+
 	StagingCode replication.StagingCode `toml:"staging_code,omitzero"`
 
 	IsInsecureTestNetwork bool `toml:"insecure_test_network,omitempty"`

@@ -85,6 +85,7 @@ func (p *process) openCapacityDirectory(config DiskFileConfig, previous device.D
 	options := p.getDeviceOptions(device.ThrottleHDD, counters)
 	// Reads count against a hard disk's rating, so they must outlast a crash like writes.
 	options.OnRead = options.OnWrite
+	options.CheckAccess = func() error { return p.encryption.checkDrive(config.Path) }
 	path, result := filepath.Dir(config.Path), make(chan error, 1)
 	var responded sched.Event
 	go func() {

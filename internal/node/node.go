@@ -90,11 +90,11 @@ type Config struct {
 	governor *admission.Governor
 	// drives, if not nil, has the drives of earlier starts.
 	drives *driveList
-	// getSSDSpace, checkSSDPaths, listCertificates and addTrends are nil in the simulation.
+	// getSSDSpace, checkSSDPaths, listCertificates and extendReport are nil in the simulation.
 	checkSSDPaths    func() error
 	getSSDSpace      func() (device.Space, error)
 	listCertificates func() []status.Certificate
-	addTrends        func(*status.NodeReport)
+	extendReport     func(*status.NodeReport)
 }
 
 // prepareGovernor sets governor, unless it is set or pacing is disabled.

@@ -82,8 +82,8 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 	if n.config.listCertificates != nil {
 		report.Certificates = n.config.listCertificates()
 	}
-	if n.config.addTrends != nil {
-		n.config.addTrends(report)
+	if n.config.extendReport != nil {
+		n.config.extendReport(report)
 	}
 	now, _ := n.Clock.Read()
 	report.ClockError, report.Time = now.LocalError, n.Clock.GetReport()

@@ -22,6 +22,7 @@ import (
 	"stripeseal/internal/gateway/s3"
 	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/monitoring/operations"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/transport/rpc"
 )
@@ -37,6 +38,7 @@ type process struct {
 	failures   chan error
 	directory  lockedDirectory
 	audit      *audit.Recorder
+	encryption encryptionTable
 	// ioErrorCount is the number of earlier starts that an I/O error has ended.
 	ioErrorCount int
 	// written is notified after each write to a drive, and each read of a capacity disk.
@@ -69,11 +71,15 @@ func Run(ctx context.Context, configPath string) error {
 		logger:     slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: config.LogLevel})),
 		failures:   make(chan error, 1),
 		audit:      audit.NewRecorder(sched.Real{}),
+		encryption: encryptionTable{isRequired: config.IsEncryptionRequired},
 		written:    sched.Real{}.NewSignal(),
 	}
 	slog.SetDefault(p.logger)
 	executable, err := os.Executable()
 	if err != nil {
+		return err
+	}
+	if err := p.encryption.checkDrive(config.Directory); err != nil {
 		return err
 	}
 	if p.directory, err = lockDirectory(config.Directory); err != nil {
@@ -200,7 +206,10 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 		OnJoined:       func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure, SetAsideStates: p.directory, Audit: p.audit,
 	}
 	config.listCertificates, config.MeasureLoad = tlsConfigs.listCertificates, new(loadMeter).measureLoad
-	config.addTrends = p.service.AddTrends
+	config.extendReport = func(report *status.NodeReport) {
+		p.service.AddTrends(report)
+		p.encryption.addToReport(report)
+	}
 	if err := CheckIOErrors(config.Scheduler, endpoint, config.Seeds, p.ioErrorCount); err != nil {
 		return err
 	}

@@ -131,6 +131,9 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 			output.writeCounter("cluster_written_bytes_total", "Bytes written to all drives of a kind.", written[cause.String()], "kind", string(kind), "cause", cause.String())
 		}
 	}
+	for encryption, count := range current.CountEncryption() {
+		output.writeGauge("cluster_drives", "Drives of the answering nodes, by their encryption.", float64(count), "encryption", string(encryption))
+	}
 	capacity := current.GetCapacity()
 	output.writeGauge("cluster_capacity_bytes", "Size of the reachable capacity disks that take chunks.", float64(capacity.SizeBytes))
 	output.writeGauge("cluster_capacity_used_bytes", "Space in use on the reachable capacity disks.", float64(capacity.UsedBytes))

@@ -129,6 +129,7 @@ func (s *Status) PrintSummary(output io.Writer) error {
 	if progress := s.FormatRebalance(); progress != "" {
 		fmt.Fprintf(table, "Rebalance:\t%s\n", progress)
 	}
+	fmt.Fprintf(table, "Encryption:\t%s\n", s.FormatEncryption())
 	fmt.Fprintf(table, "Feature level:\t%s\n", s.FormatLevel())
 	if s.UploadBytes != nil && *s.UploadBytes > 0 {
 		fmt.Fprintf(table, "Uploads:\t%v of the tiles' bytes are open uploads and part tables\n", bytesize.Size(*s.UploadBytes))
@@ -210,10 +211,11 @@ func (s *Status) PrintWear(output io.Writer) error {
 	printRow(table, s.HasTileTotals, "Compaction budget left", "%v", bytesize.Size(s.CompactionBudgetBytes))
 	printRow(table, s.HasDeviceTotals, "Capacity bytes read", "%v", s.CapacityBytesRead)
 	printRow(table, s.HasDeviceTotals, "SSD bytes read", "%v", s.SSDBytesRead)
-	fmt.Fprintln(table, "\nNODE\tDRIVE\tRATING USED\tLIFE LEFT\tWEARS OUT\tWRITTEN\tREAD\tPATH")
+	fmt.Fprintln(table, "\nNODE\tDRIVE\tRATING USED\tLIFE LEFT\tWEARS OUT\tWRITTEN\tREAD\tENCRYPTION\tPATH")
 	for _, drive := range s.ListDrivesByLife() {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%v\t%v\t%s\n", drive.Node.ID, drive.Name,
-			FormatPercent(drive.GetRatedBytes(), drive.EnduranceBytes), drive.FormatLife(), drive.EndDate, drive.BytesWritten, drive.BytesRead, escapeText(drive.Path))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%v\t%v\t%s\t%s\n", drive.Node.ID, drive.Name,
+			FormatPercent(drive.GetRatedBytes(), drive.EnduranceBytes), drive.FormatLife(), drive.EndDate, drive.BytesWritten, drive.BytesRead,
+			cmp.Or(escapeText(string(drive.Encryption)), "-"), escapeText(drive.Path))
 	}
 	return table.Flush()
 }

@@ -208,6 +208,8 @@ type DeviceInfo struct {
 	ReservedBytes int64 `json:"reserved_bytes,omitempty"`
 	// EnduranceBytes is the configured rating of the drive, or 0. See Device.GetRatedBytes.
 	EnduranceBytes int64 `json:"endurance_bytes,omitempty"`
+	// Encryption is that of the last attempt to open the device. It is empty if there was none, or the node has not answered.
+	Encryption device.Encryption `json:"encryption,omitempty"`
 	// Failure is the reason why the device is out of service, or empty.
 	Failure string `json:"failure,omitempty"`
 	// DrainingChunkCount is the number of chunks that remain on a draining disk, and nil for others.

@@ -40,6 +40,7 @@ func (s *Status) addWarnings() {
 	s.addSSDFillWarnings()
 	s.addDeviceWarnings()
 	s.addWearWarnings()
+	s.addEncryptionWarning()
 	s.addClockWarnings()
 	s.addCertificateWarnings()
 }

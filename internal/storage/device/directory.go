@@ -32,6 +32,9 @@ type Options struct {
 	// OnWrite and OnRead, if not nil, are called after each increase of Counters.Written and
 	// Counters.Read. They must not block.
 	OnWrite, OnRead func()
+	// CheckAccess, if not nil, precedes each Open and Create, which fail with its error. A file system may have been
+	// mounted since the last call.
+	CheckAccess func() error
 }
 
 // Directory is a Disk on the local file system. A write has reached the device when it returns, so
@@ -53,6 +56,7 @@ func OpenDirectory(path string, options Options) (*Directory, error) {
 // NewDirectory returns the Disk at path, which may not exist yet. It does no I/O.
 func NewDirectory(path string, options Options) *Directory {
 	files := &directoryBackend{path: path, isVolatile: options.IsVolatile, isExclusive: options.IsExclusive, writeCaches: map[string]*writeCache{}}
+	files.checkAccess = options.CheckAccess
 	directory := &Directory{files: files, getSpace: files.getSpace, meteredDisk: meteredDisk{meter: &meter{throttle: options.Throttle, onWrite: options.OnWrite, onRead: options.OnRead}, scheduler: sched.Real{}, backend: files}}
 	directory.setCounters(options.InitialCounters)
 	return directory
@@ -99,6 +103,7 @@ type directoryBackend struct {
 	path        string
 	isVolatile  bool
 	isExclusive bool
+	checkAccess func() error
 	// installMutex gives each temporary file one writer.
 	installMutex sync.Mutex
 	cacheMutex   sync.Mutex
@@ -107,7 +112,17 @@ type directoryBackend struct {
 	openFiles sync.Map
 }
 
+func (b *directoryBackend) runAccessCheck() error {
+	if b.checkAccess == nil {
+		return nil
+	}
+	return b.checkAccess()
+}
+
 func (b *directoryBackend) open(name string) (backendFile, error) {
+	if err := b.runAccessCheck(); err != nil {
+		return nil, err
+	}
 	path := filepath.Join(b.path, name)
 	cached, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -169,6 +184,9 @@ func (b *directoryBackend) installFile(name string, fill func(*os.File) error) e
 }
 
 func (b *directoryBackend) create(name string, size int64) (backendFile, error) {
+	if err := b.runAccessCheck(); err != nil {
+		return nil, err
+	}
 	err := b.installFile(name, func(file *os.File) error { return file.Truncate(size) })
 	if errors.Is(err, syscall.EFBIG) {
 		return nil, fmt.Errorf("%w: the size is %d bytes, and on ext4 a file must be smaller than 16 TiB; "+
