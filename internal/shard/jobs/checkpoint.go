@@ -96,8 +96,7 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	observation := c.observe(clusterMap, status)
 	isDue := c.pacer.Observe(observation) || c.isRequested || c.needsBase
 	isOverdue := c.isOverwriteOverdue(status, observation.FreeDelay == 0, clusterMap.Settings.ReclaimTime)
-	// The chunks of an earlier generation's checkpoints are kept until this one has its own.
-	isRecovered := clustermap.GetGeneration(c.term.Number) > 0 && !status.Manifest.IsOfGeneration(c.term.Number)
+	isRecovered := c.isFirstRunOfGenerationDue()
 	isMapDue := c.observeMap(clusterMap)
 	if !c.runner.canStart(jobCheckpoint) {
 		return
@@ -122,6 +121,12 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	if !isRecovered && isMapDue {
 		c.startRun(checkpointPlan{previous: status.Manifest, isOnlyForMap: true, cause: device.CauseCheckpoint, allowance: math.MaxInt64}, nil)
 	}
+}
+
+// isFirstRunOfGenerationDue reports whether the shard has no checkpoint since its forced recovery. The chunks of an earlier
+// generation's checkpoints are kept until then. The caller holds the runner's lock.
+func (c *Checkpointer) isFirstRunOfGenerationDue() bool {
+	return clustermap.GetGeneration(c.term.Number) > 0 && !c.state.GetCheckpointStatus().Manifest.IsOfGeneration(c.term.Number)
 }
 
 // isOverwriteOverdue reports whether a run must exceed the allowance so that overwritten content is freed. That content

@@ -16,6 +16,7 @@ import (
 type checkpointProgress interface {
 	isNextRunUnfunded() bool
 	isNextRunLate() bool
+	isFirstRunOfGenerationDue() bool
 }
 
 // compactor rewrites partly dead segments.
@@ -79,7 +80,7 @@ func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment,
 		c.runner.start(task{kind: jobCandidateLoad, run: c.state.GetSegments().LoadCandidates})
 	}
 	segments := state.SelectSegments(c.state.GetSegments().VisitCandidates, func(candidate *state.Segment) bool {
-		return c.locks.isIdle(candidate) && c.chunks.getBackoff(candidate.Layout.ID) == 0
+		return c.locks.isIdle(candidate) && !c.chunks.isCompactionDelayed(candidate.Layout.ID)
 	})
 	if len(segments) == 0 {
 		return nil, 0

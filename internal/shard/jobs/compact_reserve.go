@@ -25,6 +25,10 @@ func (c *compactor) usesReserve() bool { return c.term.Now() < c.usesReserveUnti
 // isWaitingForSpace reports whether the previous victims must be freeable before the next job starts. A job takes
 // space, and returns none until the next checkpoint. The fill level omits the space that a repair needs.
 func (c *compactor) isWaitingForSpace(clusterMap *clustermap.Map) bool {
+	// After a recovery, the disks reserve no quota yet for the base that every free waits for.
+	if c.checkpoints.isFirstRunOfGenerationDue() {
+		return true
+	}
 	if c.usesReserve() || c.capacity.isFull(clusterMap) || c.chunks.mayNeedRepair {
 		return c.runner.countRunning(jobCompaction) > 0 || c.retention.isFreeWaiting()
 	}

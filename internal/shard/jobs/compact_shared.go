@@ -201,7 +201,7 @@ func (s *sharedCompactor) serveRequest(request SharedCompactionRequest) (liveByt
 			counts[index] = 0
 		case isUnreadable:
 			counts[index] = holder.Layout.TileBytes
-		case request.isEvacuation && holder.LiveBytes > 0 && s.locks.isIdle(holder) && s.chunks.getBackoff(id) == 0:
+		case request.isEvacuation && holder.LiveBytes > 0 && s.locks.isIdle(holder) && !s.chunks.isCompactionDelayed(id):
 			evacuated = append(evacuated, holder)
 		}
 		for _, reference := range holder.References {

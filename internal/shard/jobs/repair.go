@@ -106,7 +106,7 @@ func (r *repairer) startRepair(repairs []repairTask) {
 				failures[index] = r.repairSegment(records[index], found)
 			})
 			if failures[index] != nil {
-				r.chunks.recordFailure(records[index].Layout.ID)
+				r.chunks.recordRepairFailure(records[index].Layout.ID, failures[index])
 			}
 		}
 		return cmp.Or(failures...)

@@ -7,6 +7,7 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/segment"
 	"stripeseal/internal/storage/stripe"
 )
@@ -14,12 +15,17 @@ import (
 // New stripes prefer an empty replacement disk, and in a full cluster they can take the space that its lost chunks
 // need. The nodes that still have space may all be in those stripes. Chunks of other stripes then move to them.
 
-// startMoveForRepair moves one chunk off a full node on which a repair may wait for space. It reports whether it
+// A checkpoint needs space on several nodes too, so one emptier node is of no use to it until chunks have moved there.
+
+// minCheckpointMoveGap is the least difference of the fill levels, in percent, for a move that a checkpoint waits for.
+const minCheckpointMoveGap = 10
+
+// startMoveForRepair moves one chunk off a full node on which a repair or a checkpoint may wait for space. It reports whether it
 // has started a task. The caller holds the runner's lock.
 func (r *Rebalancer) startMoveForRepair(clusterMap *clustermap.Map) bool {
 	// The repair that waits may be that of another shard, which has no chunk to move.
 	isRepairWaiting := errors.Is(r.runner.getLastError(jobRepair), stripe.ErrTooFewNodes)
-	isDue := slices.ContainsFunc(clusterMap.Nodes, isFullForRepair) ||
+	isDue := slices.ContainsFunc(clusterMap.Nodes, isFullForRepair) || r.checkpointer.isWaitingForSpace() ||
 		isRepairWaiting && slices.ContainsFunc(clusterMap.Nodes, isInReserve)
 	if !isDue || r.term.Now() < r.nextRepairMoveAt || !r.runner.canStart(jobRebalance) ||
 		r.retention.areFreesSuspended(clusterMap) || r.chunks.requirePlacements() == nil {
@@ -44,6 +50,21 @@ func (r *Rebalancer) findMoveForRepair(clusterMap *clustermap.Map) (*state.Segme
 			needsSpace[node.ID] = true
 		}
 	}
+	holder, move := r.findMove(clusterMap, needsSpace, chunkstore.FullPercent)
+	if holder != nil || !r.checkpointer.isWaitingForSpace() {
+		return holder, move
+	}
+	fullest := &clustermap.Node{}
+	for index := range clusterMap.Nodes {
+		if node := &clusterMap.Nodes[index]; isChunkDestination(node) && node.FillPercent > fullest.FillPercent {
+			fullest = node
+		}
+	}
+	return r.findMove(clusterMap, map[clustermap.NodeID]bool{fullest.ID: true}, fullest.FillPercent-minCheckpointMoveGap)
+}
+
+// findMove returns a move from a node of needsSpace to one that is at most maxFillPercent full.
+func (r *Rebalancer) findMove(clusterMap *clustermap.Map, needsSpace map[clustermap.NodeID]bool, maxFillPercent int) (*state.Segment, stripe.ChunkMove) {
 	planner := r.newPlanner(nil)
 	for _, holder := range r.listMovableSegments(slices.Collect(maps.Keys(needsSpace))) {
 		if !r.isReady(holder, clusterMap) {
@@ -53,7 +74,7 @@ func (r *Rebalancer) findMoveForRepair(clusterMap *clustermap.Map) (*state.Segme
 		if position < 0 {
 			continue
 		}
-		if move, isFound := planner.findSpareNode(holder.Layout, position, r.term.Scheduler.Random()); isFound {
+		if move, isFound := planner.findSpareNode(holder.Layout, position, maxFillPercent, r.term.Scheduler.Random()); isFound {
 			return holder, move
 		}
 	}
@@ -92,14 +113,14 @@ func (r *Rebalancer) listMovableSegments(nodes []clustermap.NodeID) []*state.Seg
 	return holders
 }
 
-// findSpareNode returns a move of the chunk at position to a node with space. It keeps the stripe's tolerance of a rack's loss.
-// random selects among the eligible nodes, so that one that refuses chunks does not fail every attempt.
-func (p rebalancePlanner) findSpareNode(layout *segment.Layout, position int, random uint64) (_ stripe.ChunkMove, isFound bool) {
+// findSpareNode returns a move of the chunk at position to a node that is at most maxFillPercent full. It keeps the
+// stripe's tolerance of a rack's loss. random selects among the eligible nodes, so that one that refuses chunks does not fail every attempt.
+func (p rebalancePlanner) findSpareNode(layout *segment.Layout, position, maxFillPercent int, random uint64) (_ stripe.ChunkMove, isFound bool) {
 	var moves []stripe.ChunkMove
 	for index := range p.clusterMap.Nodes {
 		node := &p.clusterMap.Nodes[index]
 		move := stripe.ChunkMove{Position: position, Node: node.ID}
-		if isChunkDestination(node) && !isInReserve(*node) &&
+		if isChunkDestination(node) && node.FillPercent <= maxFillPercent &&
 			!slices.ContainsFunc(layout.Chunks, func(chunk segment.Chunk) bool { return chunk.Node == node.ID }) &&
 			(p.survivesRackLoss(layout, []stripe.ChunkMove{move}) || !p.survivesRackLoss(layout, nil)) {
 			moves = append(moves, move)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/segment"
 	"stripeseal/internal/storage/stripe"
 )
@@ -20,7 +21,7 @@ func TestMovesForARepairTryEverySpareNode(t *testing.T) {
 	}
 	planner, selected := newRebalancePlanner(stripe.NewGroups(current.Nodes), current, nil), map[clustermap.NodeID]bool{}
 	for random := range uint64(4) {
-		move, isFound := planner.findSpareNode(layout, 0, random)
+		move, isFound := planner.findSpareNode(layout, 0, chunkstore.FullPercent, random)
 		selected[move.Node] = isFound
 	}
 	if expected := (map[clustermap.NodeID]bool{6: true, 7: true}); !maps.Equal(selected, expected) {

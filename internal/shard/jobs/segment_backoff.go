@@ -1,9 +1,11 @@
 package jobs
 
 import (
+	"errors"
 	"time"
 
 	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/stripe"
 )
 
 // Repairs and compactions take the most urgent segments first. A segment on which they keep failing would so
@@ -16,21 +18,31 @@ type segmentBackoff struct {
 	delay, retryAt time.Duration
 	// unreadableUntil outlasts the first backoffs, which end before the other unreadable shared segments have been tried.
 	unreadableUntil time.Duration
+	// delaysCompaction is false if only the destinations of a repair have failed. A compaction frees the space that they lack.
+	delaysCompaction bool
 }
 
 // recordFailure extends the backoff of a segment. The caller does not hold the runner's lock.
-func (c *chunkTracker) recordFailure(id chunkstore.SegmentID) {
+func (c *chunkTracker) recordFailure(id chunkstore.SegmentID) { c.extendBackoff(id, true) }
+
+// recordRepairFailure is recordFailure for a repair that has returned err.
+func (c *chunkTracker) recordRepairFailure(id chunkstore.SegmentID, err error) {
+	c.extendBackoff(id, !errors.Is(err, stripe.ErrTooFewNodes))
+}
+
+func (c *chunkTracker) extendBackoff(id chunkstore.SegmentID, delaysCompaction bool) {
 	c.runner.lock()
 	defer c.runner.unlock()
 	if holder, _ := c.state.FindSegment(id); holder == nil {
 		return
 	}
-	previous, now := c.backoffs[id], c.term.Now()
-	if now < previous.retryAt {
-		return
+	backoff, now := c.backoffs[id], c.term.Now()
+	if now >= backoff.retryAt {
+		backoff.delay = min(max(2*backoff.delay, jobRetryDelay), maxSegmentBackoff)
+		backoff.retryAt, backoff.delaysCompaction = now+backoff.delay, false
 	}
-	delay := min(max(2*previous.delay, jobRetryDelay), maxSegmentBackoff)
-	c.backoffs[id] = segmentBackoff{delay: delay, retryAt: now + delay, unreadableUntil: previous.unreadableUntil}
+	backoff.delaysCompaction = backoff.delaysCompaction || delaysCompaction
+	c.backoffs[id] = backoff
 }
 
 // recordReadFailure is recordFailure for a compaction that cannot read the segment.
@@ -52,4 +64,9 @@ func (c *chunkTracker) isUnreadable(id chunkstore.SegmentID) bool {
 // getBackoff returns the time for which a segment still yields to others. The caller holds the runner's lock.
 func (c *chunkTracker) getBackoff(id chunkstore.SegmentID) time.Duration {
 	return max(c.backoffs[id].retryAt-c.term.Now(), 0)
+}
+
+// isCompactionDelayed reports whether a compaction must skip the segment. The caller holds the runner's lock.
+func (c *chunkTracker) isCompactionDelayed(id chunkstore.SegmentID) bool {
+	return c.backoffs[id].delaysCompaction && c.getBackoff(id) > 0
 }

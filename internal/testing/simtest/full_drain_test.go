@@ -32,10 +32,19 @@ func TestFullClusterShrinksAfterScatteredDeletes(t *testing.T) {
 			}
 			shape := choose(r.random, recordShape{tileSize: 6000, nameLength: 16}, recordShape{tileSize: 4000, nameLength: 400})
 			r.logEvent("drain: %t, limited file systems: %t, %+v", isDrain, limitsFileSystems, shape)
-			r.fillWithRecords([]recordShape{shape, shape, shape}, nodeCount*diskSize)
+			fill := func() { r.fillWithRecords([]recordShape{shape, shape, shape}, nodeCount*diskSize) }
+			fill()
 			removed := r.Machines[nodeCount-1]
 			if isDrain {
-				r.Require(getError(r.Administer(control.AdminRequest{Action: control.DrainNode, Node: nodeCount})))
+				// A drain is refused while the map has exactly five nodes that take seals, so these must become full too.
+				r.waitUntil(func() error {
+					err := getError(r.Administer(control.AdminRequest{Action: control.DrainNode, Node: nodeCount}))
+					if err != nil {
+						r.logEvent("%v", err)
+						fill()
+					}
+					return err
+				})
 			} else {
 				removed.Destroy()
 			}

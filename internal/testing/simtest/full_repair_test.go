@@ -37,13 +37,17 @@ func TestRepairLeavesTheReserveOfANodeThatHasLostCapacity(t *testing.T) {
 	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, CapacityDiskCount: 2, CapacitySize: 4 << 20}, func(r *trial) {
 		r.fillUntilRefused()
 		r.Machines[0].CapacityDisks[0].InjectHang(true)
-		r.Require(r.observer.deleteTiles(background, r.chooseKeys("filler-0/", 1)...))
-		r.Sleep(time.Minute)
-		if r.GetStatus().CapacityBytesWritten["repair"] == 0 {
-			r.Fatalf("no chunk was repaired")
+		// A full disk may have no slot for a repair. Once that waits, the deletes free several, but far fewer than the lost disk had.
+		r.Sleep(20 * time.Second)
+		for index := range 12 {
+			r.Require(r.observer.deleteTiles(background, r.chooseKeys(fmt.Sprint("filler-", index, "/"), 1)...))
 		}
-		if disk := r.GetStatus().Nodes[0].Devices[2]; disk.UsedBytes > disk.SizeBytes*98/100 {
-			r.Fatalf("repair has filled %d of %d bytes, expected at most 98%%", disk.UsedBytes, disk.SizeBytes)
+		r.Sleep(time.Minute)
+		if current := r.GetStatus(); current.CapacityBytesWritten["repair"] == 0 || current.IsFullyRedundant {
+			r.Fatalf("repair has written %d bytes and full redundancy is %t, expected a partial repair", current.CapacityBytesWritten["repair"], current.IsFullyRedundant)
+		}
+		if disk := r.GetStatus().Nodes[0].Devices[2]; disk.UsedBytes < disk.SizeBytes*90/100 || disk.UsedBytes > disk.SizeBytes*98/100 {
+			r.Fatalf("repair has filled %d of %d bytes, expected 90%% to 98%%", disk.UsedBytes, disk.SizeBytes)
 		}
 		r.Machines[0].CapacityDisks[0].InjectHang(false)
 	})
