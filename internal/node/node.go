@@ -60,6 +60,7 @@ type Config struct {
 	PayloadCacheSize, EntryCacheSize, SplitTileCount, SplitLoad int64
 	ChangeLogLimits                                             feed.LogLimits
 	HistoryLimits                                               writehistory.Limits
+	MinTableCopyDiskSize                                        int64
 	SegmentCacheCount                                           int
 	SlideIndex                                                  jobs.SlideIndexOptions
 	// These are described at replication.Config.

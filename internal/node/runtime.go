@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
 
 	"stripeseal/internal/base/heap"
 	"stripeseal/internal/transport/rawsocket"
@@ -26,9 +27,36 @@ func tuneRuntime(config FileConfig) {
 		runtime.GOMAXPROCS(cmp.Or(config.CPUCount, max(runtime.GOMAXPROCS(0), MinDefaultCPUCount)))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(config.CacheSize*5/4 + config.CacheSize/16 + config.HeapHeadroom + baseMemory))
+		memoryLimit.setBase(int64(config.CacheSize*5/4 + config.CacheSize/16 + config.HeapHeadroom + baseMemory))
 	}
 	if os.Getenv("GOGC") == "" {
 		heap.KeepHeadroom(uint64(config.HeapHeadroom))
+	}
+}
+
+// softMemoryLimit is a base and the slot tables of the capacity disks. It has no effect without a base.
+type softMemoryLimit struct {
+	mutex      sync.Mutex
+	totalBytes int64
+	// tableBytes is keyed by the disk's path.
+	tableBytes map[string]int64
+}
+
+// memoryLimit is that of the process.
+var memoryLimit softMemoryLimit
+
+func (l *softMemoryLimit) setBase(size int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.totalBytes, l.tableBytes = size, map[string]int64{}
+	debug.SetMemoryLimit(l.totalBytes)
+}
+
+func (l *softMemoryLimit) reserveTableMemory(path string, size int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.tableBytes != nil {
+		l.totalBytes, l.tableBytes[path] = l.totalBytes+size-l.tableBytes[path], size
+		debug.SetMemoryLimit(l.totalBytes)
 	}
 }

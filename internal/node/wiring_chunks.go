@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/storage/chunkstore"
 )
@@ -32,13 +33,16 @@ func (n *Node) openChunkStore(sources *chunkSources, membership *control.Members
 		GetScrubPeriod: func() time.Duration {
 			return cmp.Or(n.Agent.GetMap().Settings.ScrubPeriod, config.ScrubPeriod)
 		},
-		GetReferencedDigest: n.Shards.GetReferencedDigest,
-		FindOrphans:         n.Shards.FindOrphans,
-		IsRevoked:           n.Agent.IsRevoked,
-		OnEpochChange:       n.Agent.SendHeartbeat,
-		OnFillChange:        n.Agent.SendHeartbeat,
-		GetCheckpointShare:  n.Shards.GetCheckpointQuota().GetCapacityShare,
-		OnFailure:           config.OnFailure,
+		GetReferencedDigest:  n.Shards.GetReferencedDigest,
+		MinTableCopyDiskSize: config.MinTableCopyDiskSize,
+		HasLevel3:            func() bool { return n.Agent.GetMap().HasLevel(clustermap.Level3) },
+		ReserveTableMemory:   memoryLimit.reserveTableMemory,
+		FindOrphans:          n.Shards.FindOrphans,
+		IsRevoked:            n.Agent.IsRevoked,
+		OnEpochChange:        n.Agent.SendHeartbeat,
+		OnFillChange:         n.Agent.SendHeartbeat,
+		GetCheckpointShare:   n.Shards.GetCheckpointQuota().GetCapacityShare,
+		OnFailure:            config.OnFailure,
 	})
 	if err != nil {
 		return fmt.Errorf("open the chunk store: %w", err)

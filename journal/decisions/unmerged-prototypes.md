@@ -7,4 +7,3 @@ Apply it there with `git apply`, rebase, finish it, and delete the patch. None h
 |---|---|---|
 | `clock-confirmation.patch` | The fix of [K11](clock-confirmation.md), which must precede speed work | The five earlier failures are gone. The last full simulation failed `TestPutsInTheBacklogOfALeaderSucceed` and `TestRestartDoesNotReadTheIndex`; the patch has later changes. It conflicts with the gateway's admission. |
 | `change-feed.patch` | Completion, the change feed and its Go iterator | An independent check of an earlier form got all 108,482 puts through faults. |
-| `slot-table-copies.patch` | Slot tables on their own capacity disks | No independent check. |

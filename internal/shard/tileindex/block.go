@@ -6,6 +6,7 @@ import (
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
+	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/storage/chunkstore"
 )
 
@@ -86,6 +87,11 @@ type LoadedBlock struct {
 // Append appends the encoding of the block in the log.
 func (b *LoadedBlock) Append(buffer []byte) []byte {
 	return append(b.appendFields(wire.AppendBytes(buffer, b.LastKey)), b.encodedBody...)
+}
+
+// EncodeRecords returns the values of the block's two stored records.
+func (b *LoadedBlock) EncodeRecords() (record, body []byte) {
+	return b.appendFields([]byte{codec.RecordVersion1}), b.encodedBody
 }
 
 // ReadLoadedBlock reads what LoadedBlock.Append wrote. The result aliases the reader's buffer.

@@ -175,9 +175,10 @@ func (b *BlockUpdate) write(batch kv.Batch) {
 			batch.Delete(bodyKey)
 			continue
 		}
-		batch.Set(key, block.appendFields([]byte{codec.RecordVersion1}))
+		record, body := block.EncodeRecords()
+		batch.Set(key, record)
 		if b.hasNewBody[lastKey] {
-			batch.Set(bodyKey, block.encodedBody)
+			batch.Set(bodyKey, body)
 		}
 	}
 }

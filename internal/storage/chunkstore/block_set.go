@@ -58,6 +58,11 @@ func (s *blockSet) containsRun(run blockRun) bool {
 	return isFound && enclosing.getEnd() >= run.getEnd()
 }
 
+func (s *blockSet) overlapsRun(run blockRun) bool {
+	last, isFound := s.findLast(run.getEnd() - 1)
+	return isFound && last.getEnd() > run.first
+}
+
 // findMember returns the first member at or after block.
 func (s *blockSet) findMember(block int) (member int, isFound bool) {
 	if run, isFound := s.findLast(block); isFound && run.getEnd() > block {

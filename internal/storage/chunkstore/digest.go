@@ -77,6 +77,9 @@ func (s *Store) getDigests(shard clustermap.ShardID) (stored, intact Digest) {
 func (s *Store) handleGetDigest(reader *wire.Reader) ([]byte, error) {
 	shard := clustermap.ShardID(reader.Uvarint())
 	response := wire.AppendUint64(nil, s.epoch.Load())
+	if err := s.checkRestores(); err != nil {
+		return nil, err
+	}
 	_, intact := s.getDigests(shard)
 	return intact.Append(response), reader.Err()
 }

@@ -21,6 +21,7 @@ type capacityDisk struct {
 	io     *diskScheduler
 	log    *tableLog
 	syncs  syncState
+	copy   tableCopy
 	// initialTrailer is the one with which the disk was opened.
 	initialTrailer         labelTrailer
 	storedLabel            storedLabel
@@ -55,6 +56,8 @@ type capacityDisk struct {
 	// rebuildWatchdog, unless nil, applies while state is DiskRebuilding.
 	rebuildWatchdog *device.Watchdog
 	isHung          bool
+	// restoreDeadline is not 0 if the table is to be restored from its copy. It applies while state is DiskRebuilding.
+	restoreDeadline time.Duration
 	// fileSystemFullUntil is fileSystemFullTime after the last chunk that needed the file system's reserve.
 	fileSystemFullUntil time.Duration
 	// compactionResumesAt is the time from which device.CauseCompaction may use that reserve.

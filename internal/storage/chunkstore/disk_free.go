@@ -74,6 +74,13 @@ func (d *capacityDisk) discardRanges(ranges []byteRange) error {
 	if len(ranges) == 0 {
 		return nil
 	}
+	runs := make([]blockRun, len(ranges))
+	for index, discarded := range ranges {
+		runs[index] = blockRun{first: countBlocks(discarded.offset - labelSize), count: countBlocks(discarded.size)}
+	}
+	if err := d.checkWriteError(d.useFiles(func() error { return d.logDirtyRuns(runs, blockRun{}) })); err != nil {
+		return err
+	}
 	return d.changeBlocks(func() error {
 		for _, discarded := range ranges {
 			if err := d.file.Discard(discarded.offset, discarded.size); err != nil {

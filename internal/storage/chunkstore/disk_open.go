@@ -124,6 +124,7 @@ func (o *diskOpening) inspectDisk(onOpen func(device.File)) (err error) {
 		return err
 	}
 	d.log = newTableLog(config.MetadataDisk, &d.label)
+	d.planTable()
 	loaded, suspects, err := d.loadTable()
 	if errors.Is(err, ErrIncompatible) {
 		return err
@@ -134,7 +135,9 @@ func (o *diskOpening) inspectDisk(onOpen func(device.File)) (err error) {
 		return fmt.Errorf("%w: the node's SSD has generation %d, but the disk has been used with another SSD since forced recovery %d; "+
 			"start the node with that SSD, or with an empty one", ErrIncompatible, config.Generation, d.label.Generation)
 	}
-	o.table, o.suspects, o.rebuildReason = loaded, suspects, err
+	if o.table, o.suspects, o.rebuildReason = loaded, suspects, err; o.hasTableToRestore() {
+		d.setRestoreDeadline(config.Scheduler.Now() + maxRestoreTime)
+	}
 	return nil
 }
 
@@ -175,6 +178,7 @@ func (o *diskOpening) planFormat() error {
 	}
 	d.log, o.table = newTableLog(config.MetadataDisk, &d.label), d.newTable(d.label.Version)
 	o.table.resetAllocator()
+	d.planTable()
 	o.table.scrub = scrubPosition{startedAt: config.Scheduler.WallTime().Unix(), block: d.label.getBlockCount()}
 	return nil
 }
@@ -279,7 +283,7 @@ func (o *diskOpening) startDisk() {
 			return nil
 		})
 	}
-	if err == nil && o.rebuildReason != nil {
+	if err == nil && o.rebuildReason != nil && !o.restoreFromCopy() {
 		d.store.config.Logger.Warn("rebuilding the slot table from chunk headers", "file", d.config.Path, "reason", o.rebuildReason)
 		var headerless []ChunkID
 		if err = d.useFiles(func() (err error) { o.table, headerless, err = d.rebuildTable(o.table); return err }); err != nil {

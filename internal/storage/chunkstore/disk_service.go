@@ -17,6 +17,7 @@ func (s *Store) newDisk(config DiskConfig) *capacityDisk {
 	return &capacityDisk{
 		store: s, config: config, state: DiskRebuilding, isDraining: config.IsDraining, damaged: map[ChunkID]struct{}{},
 		verifying: map[ChunkID]struct{}{}, syncs: syncState{lock: sched.NewSemaphore(scheduler, 1)},
+		copy:          tableCopy{lock: sched.NewSemaphore(scheduler, 1)},
 		discardSignal: scheduler.NewSignal(), drainSignal: scheduler.NewSignal(),
 		formatLock: sched.NewSemaphore(scheduler, upgradeWeight), storedLabel: storedLabel{lock: sched.NewSemaphore(scheduler, 1)},
 		commitLock: sched.NewSemaphore(scheduler, 1), discardLock: sched.NewSemaphore(scheduler, 1), eraseLock: sched.NewSemaphore(scheduler, 1),
@@ -66,6 +67,9 @@ func (d *capacityDisk) startService(current *table, isNew bool, suspects []Chunk
 		d.runScrub()
 	})
 	scheduler.Go(d.runDrain)
+	if d.copy.area.count > 0 {
+		scheduler.Go(d.runTableCopies)
+	}
 	if isRetaining {
 		scheduler.Go(d.runRetention)
 	}

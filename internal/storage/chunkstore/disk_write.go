@@ -104,6 +104,9 @@ func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMeth
 }
 
 func (d *capacityDisk) writeSlot(allocated allocation, header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause) error {
+	if err := d.logDirtyRuns(allocated.runs, allocated.lookahead); err != nil {
+		return err
+	}
 	if size := int64(len(buffer)); allocated.dirtySize > size {
 		// The tail is durably discarded first, so that an intact chunk implies a clean tail.
 		tailOffset := getBlockOffset(allocated.runs[0].first) + size

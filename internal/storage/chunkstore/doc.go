@@ -39,4 +39,14 @@
 // A table that may have been rebuilt also has a file with the suffix ".rebuilt": the highest
 // sequence (4) of a slot whose write order is unknown. ".erased" has the erase number (8) of a block device,
 // and ".retained" is empty. Releases that lack these files ignore them.
+//
+// # Copy area, from feature level 3
+//
+// On a large disk, the blocks before the last unit are a root and two halves. Each half is a log, and the records of
+// the stored slots at one time. The root and each frame of the log take one block, and use its first 512 bytes.
+// A disk without a copy has no root. A record of the table reserves the area.
+//
+//	root:  "STRPCOPY", disk ID (8), nonce (8), version (1), half (1), size (varint) and CRC32C (4)
+//	       of the records, zeros, CRC32C of the preceding bytes (4)
+//	frame: nonce (8), count (1), first block and block count of each run (varints), zeros, CRC32C (4)
 package chunkstore

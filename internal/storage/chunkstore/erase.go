@@ -53,7 +53,11 @@ func (d *capacityDisk) discardOldData() error {
 	if err != nil {
 		return err
 	}
-	return d.discardAll(true)
+	if err := d.discardAll(true); err != nil {
+		return err
+	}
+	// The area may have taken over residue until now.
+	return d.eraseCopyArea()
 }
 
 // discardTails discards the residue in the slots of one batch. Meanwhile no slot is reused, and the

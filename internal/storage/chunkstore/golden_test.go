@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -44,6 +45,14 @@ func TestGoldenSlotTable(t *testing.T) {
 	}
 	golden.Check(t, "table-frame", bytes.TrimRight(frame, "\x00"))
 	golden.Check(t, "table-record-kinds", []byte{recordIntent, recordStored, recordCompletion, recordFree, recordFreed, recordDiscard, recordScrub, recordResidue, recordTail})
+}
+
+func TestGoldenTableCopy(t *testing.T) {
+	golden.Check(t, "copy-record", appendCopyRecord(nil, 11))
+	golden.Check(t, "copy-root", copyRoot{nonce: 11, half: 1, recordsSize: 300, checksum: 8}.encode(&Label{DiskID: 77})[:copySectorSize])
+	golden.Check(t, "copy-frame", encodeFrames(11, []blockRun{{first: 9, count: 512}, {first: 1 << 33, count: 1}})[:copySectorSize])
+	area := planCopyArea(&Label{UnitSize: 128 << 10, UnitCount: 200_000_000})
+	golden.Check(t, "copy-area", fmt.Appendf(nil, "%d %d %d %d", area.first, area.count, area.halfBlockCount, area.frameCount))
 }
 
 func TestGoldenSplitSlot(t *testing.T) {

@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"iter"
+	"math/bits"
 
 	"stripeseal/internal/cluster/clustermap"
 )
@@ -77,6 +78,11 @@ func (x *slotIndex) find(id ChunkID) *slot {
 func (x *slotIndex) linkEntry(index int) {
 	bucket := x.getBucket(x.entries[index].getID())
 	x.entries[index].next, *bucket = *bucket, uint32(index+1)
+}
+
+// reserve prepares an empty index for count entries.
+func (x *slotIndex) reserve(count int) {
+	x.entries, x.buckets = make([]slot, 0, count), make([]uint32, 1<<bits.Len(uint(count)))
 }
 
 // insert adds an entry whose ID is absent.

@@ -40,6 +40,14 @@ type Config struct {
 	// journal/decisions/disk-scheduler.md.
 	IsPacingDisabled bool
 
+	// MinTableCopyDiskSize is the size from which a disk holds a copy of its slot table. The default is 64 GiB. It must
+	// be the same whenever a disk is opened.
+	MinTableCopyDiskSize int64
+	// ReserveTableMemory, unless nil, is told the memory that the table of a disk takes once it is full of largest chunks.
+	ReserveTableMemory func(path string, size int64)
+	// HasLevel3, unless nil, reports whether such copies may be written. It must not block.
+	HasLevel3 func() bool
+
 	// keepsUnitVersion, unless nil, lets tests create disks of feature level 1 and delay their conversion.
 	keepsUnitVersion func() bool
 	// Generation is that of the control group in the node's map.
@@ -83,6 +91,9 @@ func Open(config Config) (*Store, error) {
 	}
 	if len(config.ClusterID) > maxClusterIDSize {
 		return nil, fmt.Errorf("ClusterID has %d bytes, but the limit is %d", len(config.ClusterID), maxClusterIDSize)
+	}
+	if config.HasLevel3 == nil {
+		config.HasLevel3 = func() bool { return false }
 	}
 	scheduler := config.Scheduler
 	store := &Store{

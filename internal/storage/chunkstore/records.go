@@ -21,6 +21,7 @@ const (
 	recordScrub                      // start time, position
 	recordResidue                    // position, count
 	recordTail                       // table.firstTailSequence
+	recordCopy                       // table.copyNonce (8 bytes): the copy area is reserved. From feature level 3.
 	// From blockVersion, recordIntent and recordStored end with the number of runs, which is 0 unless
 	// the slot is split, and the position and count of each.
 )
@@ -76,6 +77,10 @@ func appendTailRecord(buffer []byte, sequence uint32) []byte {
 	return wire.AppendUvarint(append(buffer, recordTail), sequence)
 }
 
+func appendCopyRecord(buffer []byte, nonce uint64) []byte {
+	return wire.AppendUint64(append(buffer, recordCopy), nonce)
+}
+
 func (e recordEncoder) appendScrub(buffer []byte, position scrubPosition) []byte {
 	return e.appendBlock(wire.AppendUvarint(append(buffer, recordScrub), position.startedAt), position.block)
 }
@@ -89,6 +94,8 @@ type snapshot struct {
 	scrub             scrubPosition
 	residue           []blockRun
 	firstTailSequence uint32
+	hasCopyArea       bool
+	copyNonce         uint64
 }
 
 func (t *table) takeSnapshot() snapshot {
@@ -96,6 +103,7 @@ func (t *table) takeSnapshot() snapshot {
 		encoder: t.getEncoder(), entries: slices.Clone(t.index.entries), splitRuns: maps.Clone(t.splitRuns),
 		freed: slices.Concat(t.discarding, t.freed, t.retained), scrub: t.scrub,
 		residue: slices.Collect(t.residue.iterateRuns()), firstTailSequence: t.firstTailSequence,
+		hasCopyArea: t.hasCopyArea, copyNonce: t.copyNonce,
 	}
 }
 
@@ -114,11 +122,28 @@ func (s *snapshot) appendRecords(buffer []byte) []byte {
 	if s.firstTailSequence != 0 {
 		buffer = appendTailRecord(buffer, s.firstTailSequence)
 	}
+	if s.hasCopyArea {
+		buffer = appendCopyRecord(buffer, s.copyNonce)
+	}
 	return s.encoder.appendScrub(buffer, s.scrub)
+}
+
+// estimateSlotCount returns slightly more than the slots in the records of a table snapshot.
+func estimateSlotCount(records []byte) (count int) {
+	// Each field of a slot's record ends with its only byte that is below 0x80.
+	const fieldsPerSlot = 11
+	for _, value := range records {
+		count += int(^value >> 7)
+	}
+	count /= fieldsPerSlot
+	return count + count/32
 }
 
 // replay applies batches of records to an empty table.
 func (t *table) replay(batches [][]byte) error {
+	if len(batches) > 0 {
+		t.index.reserve(estimateSlotCount(batches[0]))
+	}
 	freedSizes := map[int]int64{}
 	for _, batch := range batches {
 		reader := wire.NewReader(batch)
@@ -199,6 +224,9 @@ func (t *table) replayRecord(reader *wire.Reader, freedSizes map[int]int64) {
 		t.firstTailSequence = uint32(reader.Int(math.MaxUint32))
 		// The slot with that sequence may be freed, and a later slot must not get a lower one.
 		t.lastSequence = max(t.lastSequence, t.firstTailSequence)
+	case recordCopy:
+		t.hasCopyArea, t.copyNonce = true, reader.Uint64()
+		t.residue.removeRun(planCopyArea(t.label).blockRun)
 	case recordScrub:
 		t.scrub = scrubPosition{startedAt: int64(reader.Uvarint()), block: t.readBlock(reader, blockCount)}
 	default:

@@ -101,8 +101,8 @@ func (d *capacityDisk) checkStoredSlots(loaded *table) (headerless []ChunkID, er
 	return d.checkHeaders(append(loaded.listNewestSlots(), loaded.sampleSlots(sampleCheckCount)...))
 }
 
-// checkRebuiltSlots reads every header unless the disk has a chunk that was written after the last rebuild.
-// Without one, the table does not show which chunks are the newest.
+// checkRebuiltSlots reads every header unless the disk has a chunk or a copy of the table that was written after the last
+// rebuild. Without one, the table does not show which chunks are the newest.
 func (d *capacityDisk) checkRebuiltSlots(loaded *table, suspects []ChunkID) (headerless []ChunkID, err error) {
 	hasLaterChunk := false
 	for entry := range loaded.index.iterate(slotStored) {
@@ -120,6 +120,9 @@ func (d *capacityDisk) checkRebuiltSlots(loaded *table, suspects []ChunkID) (hea
 		if headerless, err = d.checkHeaders(unchecked); err != nil || len(headerless) == 0 {
 			return nil, err
 		}
+	}
+	if !hasLaterChunk && d.hasCurrentCopy(loaded) {
+		return nil, nil
 	}
 	return d.checkHeaders(slices.SortedFunc(loaded.index.iterate(slotStored), compareBlocks))
 }
@@ -204,10 +207,16 @@ func (d *capacityDisk) rebuildTable(previous *table) (rebuilt *table, headerless
 	if rebuilt.isBlockDevice && rebuilt.version == unitVersion {
 		rebuilt.firstTailSequence = 1
 	}
+	headerless, err = d.addFoundSlots(rebuilt, previous, []blockRun{{count: d.label.getBlockCount()}})
+	return rebuilt, headerless, err
+}
+
+// addFoundSlots completes rebuilt with the contents of searched, which is in ascending order.
+func (d *capacityDisk) addFoundSlots(rebuilt, previous *table, searched []blockRun) (headerless []ChunkID, err error) {
 	unknown := newBlockSet()
 	var split partCollector
 	var slotErr error
-	err = scanBlocks(d.file, &d.label, func(run blockRun, header *Header) bool {
+	err = (&blockReader{file: d.file}).scanRuns(&d.label, searched, func(run blockRun, header *Header) bool {
 		switch {
 		case header == nil:
 			unknown.addRun(run)
@@ -219,7 +228,7 @@ func (d *capacityDisk) rebuildTable(previous *table) (rebuilt *table, headerless
 		return !d.stopped.IsSet()
 	})
 	if d.stopped.IsSet() {
-		return nil, nil, errOutOfService
+		return nil, errOutOfService
 	}
 	chunks, partRuns := split.listChunks(), map[ChunkID][]blockRun{}
 	for _, chunk := range chunks {
@@ -237,13 +246,14 @@ func (d *capacityDisk) rebuildTable(previous *table) (rebuilt *table, headerless
 	for _, chunk := range chunks {
 		rebuilt.addFreedRuns(partRuns[chunk.ID]...)
 	}
+	d.keepCopyArea(rebuilt, unknown)
 	for run := range unknown.iterateRuns() {
 		rebuilt.addFreedRuns(rebuilt.splitOffEnds(run)...)
 	}
 	rebuilt.resetAllocator()
 	d.log.marker.cover(rebuilt)
 	d.markRetention(rebuilt)
-	return rebuilt, headerless, errors.Join(err, slotErr, d.file.Sync())
+	return headerless, errors.Join(err, slotErr, d.file.Sync())
 }
 
 // restoreSlot adds the chunk in runs to rebuilt, unless that has an intact copy of it.

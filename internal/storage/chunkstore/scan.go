@@ -89,14 +89,23 @@ func scanBlocks(file device.File, label *Label, visit func(run blockRun, header 
 }
 
 func (r *blockReader) scanBlocks(label *Label, visit func(run blockRun, header *Header) bool) error {
+	return r.scanRuns(label, []blockRun{{count: label.getBlockCount()}}, visit)
+}
+
+// scanRuns is scanBlocks for the positions in searched, which is in ascending order.
+func (r *blockReader) scanRuns(label *Label, searched []blockRun, visit func(run blockRun, header *Header) bool) error {
 	file, step := r.file, label.getAlignment(label.Version)
-	for block := 0; ; {
+	for block := 0; len(searched) > 0; {
 		var err error
-		if block, err = findDataBlock(file, label, block); err != nil || block == label.getBlockCount() {
+		if block, err = findDataBlock(file, label, max(block, searched[0].first)); err != nil {
 			return err
 		}
+		if block >= searched[0].getEnd() {
+			searched = searched[1:]
+			continue
+		}
 		run := blockRun{first: block / step * step, count: step}
-		buffer, err := r.readStartOrZeros(run.first, label.getBlockCount())
+		buffer, err := r.readStartOrZeros(run.first, searched[0].getEnd())
 		if err != nil {
 			return err
 		}
@@ -112,6 +121,7 @@ func (r *blockReader) scanBlocks(label *Label, visit func(run blockRun, header *
 		}
 		block = run.getEnd()
 	}
+	return nil
 }
 
 func roundUpTo(count, step int) int { return (count + step - 1) / step * step }

@@ -159,6 +159,9 @@ func (s *Store) handleFindMissing(reader *wire.Reader) ([]byte, error) {
 		return nil, err
 	}
 	response := wire.AppendUint64(nil, s.epoch.Load())
+	if err := s.checkRestores(); err != nil {
+		return nil, err
+	}
 	missing := s.findMissing(ids)
 	response = wire.AppendUvarint(response, len(missing))
 	for _, index := range missing {

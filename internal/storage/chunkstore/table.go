@@ -54,6 +54,11 @@ type table struct {
 	lastSequence    uint32
 	scrub           scrubPosition
 
+	// hasCopyArea means that the blocks of the copyArea are neither clean nor in use.
+	hasCopyArea bool
+	// copyNonce is that of the last copy that was written of this table, or 0.
+	copyNonce uint64
+
 	isBlockDevice bool
 	// residue has the clean blocks that may hold old data.
 	residue *blockSet
@@ -103,6 +108,9 @@ func (t *table) resetAllocator() {
 	for _, extent := range t.retained {
 		used = append(used, t.getFreedRun(extent))
 	}
+	if t.hasCopyArea {
+		used = append(used, planCopyArea(t.label).blockRun)
+	}
 	t.freedBlockCount = 0
 	for _, extent := range t.freed {
 		used = append(used, t.getFreedRun(extent))
@@ -150,6 +158,8 @@ type allocation struct {
 	// overwrite of the first dirtySize bytes.
 	replacesData bool
 	dirtySize    int64
+	// lookahead is the result of findLookahead.
+	lookahead blockRun
 }
 
 // allocateSlot prefers a freed extent, and then one clean run. Its runs are nil if it finds no space.
@@ -182,6 +192,7 @@ func (t *table) beginWrite(id ChunkID, length int, maySplit bool) (allocated all
 	if allocated.runs == nil {
 		return allocated, false
 	}
+	allocated.lookahead = t.findLookahead(allocated.runs[0])
 	entry := newSlot(id, allocated.runs[0].first, length, slotWriting)
 	entry.sequence = t.lastSequence + 1
 	if t.version == unitVersion && t.leavesResidue() {

@@ -7,15 +7,20 @@ import (
 )
 
 // FindUnidentifiedData returns the offset of each run of data that is not zero and belongs to no chunk
-// with a valid header. On a raw block device the result includes the residue of freed chunks.
+// with a valid header, nor to a copy of the slot table. On a raw block device the result includes the residue of freed chunks.
 func FindUnidentifiedData(file device.File, label *Label) (offsets []int64, err error) {
 	content := make([]byte, label.getAlignment(label.Version)*device.BlockSize)
 	zeros := make([]byte, len(content))
 	var readErr error
-	reportedEnd := -1
+	reportedEnd, area := -1, planCopyArea(label)
+	if area.first <= 0 {
+		area = copyArea{}
+	} else if _, err := area.readRoot(file, label); err != nil {
+		area = copyArea{}
+	}
 	err = scanBlocks(file, label, func(run blockRun, header *Header) bool {
 		switch {
-		case header != nil:
+		case header != nil, run.first >= area.first && run.first < area.getEnd():
 		case run.first == reportedEnd:
 			reportedEnd = run.getEnd()
 		default:

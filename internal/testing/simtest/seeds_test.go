@@ -35,7 +35,7 @@ const (
 var expectedEvents = []string{
 	"wrote chunks for seal", "wrote chunks for compaction", "wrote chunks for repair", "wrote chunks for rebalance", "wrote chunks for purge", "wrote chunks for checkpoint",
 	"shard has split", "split into several parts", "finished a job: catalog cleanup", "finished a job: restage", "finished a job: layout refresh",
-	"finished a job: placement load", "finished a job: candidate load", "finished a job: repair plan",
+	"restored the slot table from its copy", "finished a job: placement load", "finished a job: candidate load", "finished a job: repair plan",
 	"finished a job: compaction", "installed a snapshot", "destroyed a removed replica", "freed orphan chunks",
 	"detected a rollback", "detected a corrupt SSD", "found a corrupt chunk", "dropped a corrupt payload",
 	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "capacity disk has resumed", "the SSD has resumed",
@@ -89,6 +89,8 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 		options.NodeCount, options.ShardCount, options.CapacityDiskCount, options.IsThrottled, options.Settings, limits, historyLimits)
 	options.Configure = func(config *node.Config) {
 		assignRack(config, limits.rackSize)
+		// The smallest copy area would exceed the reserve of the disks that some tests fill.
+		config.MinTableCopyDiskSize = int64(seed%2) * (64 << 20)
 		config.HistoryLimits, config.SlideIndex = historyLimits, slideIndex
 		config.ChangeLogLimits.Size = getChangeLogSize(seed)
 		config.JournalCapacity, config.JournalExtentSize, config.TruncationLogSize = limits.journalCapacity, limits.extentSize, limits.truncationLogSize
