@@ -40,6 +40,8 @@ type fetchRequest struct {
 	cause        device.Cause
 	// sourceInterval separates the reads of the chunks that are decoded.
 	sourceInterval time.Duration
+	// sourceCosts, unless nil, is indexed by position. Among equally healthy chunks, a decode reads the cheapest.
+	sourceCosts []int
 	// route is nil unless an earlier fetch was cut off from too many chunks.
 	route *relayRoute
 }
@@ -154,6 +156,9 @@ func (f *fetch) readSources() *relayRoute {
 		if !isStarted {
 			sources, ranks[position] = append(sources, position), f.getSourceRank(position)
 		}
+	}
+	if f.sourceCosts != nil {
+		slices.SortStableFunc(sources, func(a, b int) int { return f.sourceCosts[a] - f.sourceCosts[b] })
 	}
 	slices.SortStableFunc(sources, func(a, b int) int { return int(ranks[a] - ranks[b]) })
 	startedTargetCount := len(f.isStarted) - len(sources)

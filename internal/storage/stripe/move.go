@@ -41,6 +41,7 @@ func (s *store) copyChunks(layout *segment.Layout, writes []chunkWrite, spares *
 	for _, write := range writes {
 		request.targets = append(request.targets, write.position)
 	}
+	request.sourceCosts = s.GetGroups().estimateSharedStripes(layout, request.targets)
 	chunks, _, err := s.fetchRanges(request)
 	if err != nil {
 		return Written{}, err

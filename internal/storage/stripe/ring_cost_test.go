@@ -17,8 +17,10 @@ type repairCost struct {
 	busiestLoad float64
 }
 
-// measureRepairCost reads the first chunks that remain of each stripe, as a rebuild does.
-func measureRepairCost(layouts []*segment.Layout, chooseTarget func(layout *segment.Layout, position int) clustermap.NodeID) (cost repairCost) {
+// measureRepairCost reads the cheapest chunks that remain of each stripe, as a rebuild does, or without nodes the first.
+func measureRepairCost(
+	layouts []*segment.Layout, nodes []clustermap.Node, chooseTarget func(layout *segment.Layout, position int) clustermap.NodeID,
+) (cost repairCost) {
 	const lostCount = 5
 	stored := make([]float64, fleetNodeCount)
 	for _, layout := range layouts {
@@ -28,10 +30,15 @@ func measureRepairCost(layouts []*segment.Layout, chooseTarget func(layout *segm
 	}
 	for lost := clustermap.NodeID(1); lost <= lostCount; lost++ {
 		loads, total := make([]float64, fleetNodeCount), 0.0
+		groups := NewGroups(slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.Node) bool { return node.ID == lost }))
 		for _, layout := range layouts {
 			if position := findPosition(layout, lost); position != anyPosition {
-				for _, chunk := range slices.Delete(slices.Clone(layout.Chunks), position, position+1)[:layout.DataCount] {
-					loads[chunk.Node-1]++
+				sources := slices.Delete(listPositions(layout), position, position+1)
+				if costs := groups.estimateSharedStripes(layout, []int{position}); costs != nil {
+					slices.SortStableFunc(sources, func(a, b int) int { return costs[a] - costs[b] })
+				}
+				for _, source := range sources[:layout.DataCount] {
+					loads[layout.Chunks[source].Node-1]++
 				}
 				loads[chooseTarget(layout, position)-1]++
 				total += float64(layout.DataCount + 1)
@@ -51,19 +58,20 @@ func TestPlacementGroupsSlowARepairByABoundedFactor(t *testing.T) {
 		for _, layout := range layouts {
 			random.Shuffle(len(layout.Chunks), func(a, b int) { layout.Chunks[a], layout.Chunks[b] = layout.Chunks[b], layout.Chunks[a] })
 		}
-		grouped := measureRepairCost(layouts, func(layout *segment.Layout, position int) clustermap.NodeID {
+		chooseTarget := func(layout *segment.Layout, position int) clustermap.NodeID {
 			lost := &nodes[layout.Chunks[position].Node-1]
 			lost.State = clustermap.NodeLost
 			defer func() { lost.State = clustermap.NodeUp }()
 			return tested.(*store).newPlacement(layout, []int{position}, device.CauseRepair, noRackLimit).assignNodes([]int{position})[0].node.ID
-		})
+		}
+		grouped, unordered := measureRepairCost(layouts, nodes, chooseTarget), measureRepairCost(layouts, nil, chooseTarget)
 		for _, layout := range layouts {
 			for position, index := range random.Perm(fleetNodeCount)[:layout.GetWidth()] {
 				layout.Chunks[position].Node = nodes[index].ID
 			}
 		}
-		scattered := measureRepairCost(layouts, func(*segment.Layout, int) clustermap.NodeID { return nodes[random.IntN(fleetNodeCount)].ID })
-		t.Logf("groups: %+.2f; random: %+.2f", grouped, scattered)
+		scattered := measureRepairCost(layouts, nil, func(*segment.Layout, int) clustermap.NodeID { return nodes[random.IntN(fleetNodeCount)].ID })
+		t.Logf("groups: %+.2f; groups with any sources: %+.2f; random: %+.2f", grouped, unordered, scattered)
 		if grouped.busiestLoad > 14 {
 			t.Error("expected that the busiest node of a repair does at most 14 times the mean")
 		}
