@@ -105,11 +105,11 @@ func applyDenseSlides(store kv.Store, id clustermap.ShardID, slides []int, templ
 			write.Mutations = append(write.Mutations, protocol.Mutation{Key: key, Info: tile.Info{Size: densedata.SegmentTileSize}})
 			write.Placements = append(write.Placements, Placement{SegmentNumber: number + 1})
 		}
-		totals := &machine.totals
-		totals.TileCount += template.totals.TileCount
-		totals.Indexed.TileCount += template.totals.TileCount
-		totals.Indexed.BlockCount += int64(len(template.blocks))
-		totals.Indexed.Bytes += template.totals.Bytes
+		// The first write must find an empty shard, which needs no migration of its slide records.
+		if count := int64(len(slides)); index == len(slides)-1 {
+			machine.totals.Indexed = IndexTotals{count * template.totals.TileCount, count * int64(len(template.blocks)), count * template.totals.Bytes}
+			machine.totals.TileCount += machine.totals.Indexed.TileCount
+		}
 		for store.IsOverloaded() {
 			time.Sleep(10 * time.Millisecond)
 		}
@@ -153,7 +153,7 @@ func BenchmarkDenseFill(b *testing.B) {
 		})
 		return cmp.Or(append(failures, store.Flush())...)
 	}
-	if err := cmp.Or(err, visitShards(loadDenseBlocks), visitShards(applyDenseSlides)); err != nil {
+	if err := cmp.Or(err, visitShards(applyDenseSlides), visitShards(loadDenseBlocks)); err != nil {
 		b.Fatal(err)
 	}
 	waitForCompactions(directory)

@@ -32,8 +32,14 @@ func GenerateSlots(ssd device.Disk, file device.File, ids []ChunkID) error {
 		entry.sequence, positions = generated.lastSequence+1, positions[1:]
 		generated.insert(entry, nil)
 	}
-	for _, entry := range append(generated.listNewestSlots(), generated.sampleSlots(sampleCheckCount)...) {
-		err = errors.Join(err, writeGeneratedHeader(file, &label, entry))
+	// The load resolves the interrupted writes, which can shift its samples by a few slots.
+	const maxShift = 64
+	stride, ordinal := generated.index.count/sampleCheckCount+1, 0
+	newest := generated.listNewestSlots()
+	for entry := range generated.index.iterate(slotStored) {
+		if ordinal++; (ordinal+maxShift)%stride < 2*maxShift || entry.sequence+maxShift > newest[len(newest)-1].sequence {
+			err = errors.Join(err, writeGeneratedHeader(file, &label, entry))
+		}
 	}
 	if len(ids) == 0 {
 		return err
