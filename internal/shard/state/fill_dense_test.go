@@ -128,7 +128,7 @@ func loadDenseBlocks(store kv.Store, id clustermap.ShardID, slides []int, templa
 	}
 	slices.Sort(localities)
 	loader := store.NewLoader()
-	for index, kind := range [...]byte{codec.BlockRecordKind, codec.BlockBodyRecordKind} {
+	for index, kind := range [...]byte{codec.BlockRecordKind, codec.BlockBodyRecordKind} { //nolint:forbidigo // An apply would encode each copy.
 		for _, locality := range localities {
 			for _, block := range template.blocks {
 				err = cmp.Or(err, loader.Add(append(codec.GetRecordKey(id, kind), locality+block.name...), block.records[index]))

@@ -142,8 +142,8 @@ func TestEraseReachesTheResidueInTheCopyArea(t *testing.T) {
 		n.useBlockDevices()
 		n.start()
 		disk := n.store.getDisks()[0]
-		residue, area := makeData(0, device.BlockSize), disk.copy.area
-		block := append(device.AllocateBuffer(device.BlockSize)[:0], residue...)
+		block, area := device.AllocateBuffer(device.BlockSize), disk.copy.area
+		copy(block, makeData(0, device.BlockSize))
 		n.requireError(disk.writeMetadata(block, getBlockOffset(area.getEnd()-1)), nil)
 		disk.table.addResidue(area.blockRun)
 		hasLevel3 = true

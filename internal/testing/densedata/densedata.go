@@ -14,8 +14,10 @@ const (
 	Bucket = "tiles"
 	// ShardCount is the replicas on each node of a large cluster.
 	ShardCount = 40
-	// A slide of 1 GB has a square of SideLength tiles in its slide index, and SegmentsPerSlide segments.
-	SideLength, SegmentsPerSlide = 406, 30
+	// SideLength is that of the square of tiles in the slide index of a slide of 1 GB.
+	SideLength = 406
+	// SegmentsPerSlide is that of such a slide at 16+3.
+	SegmentsPerSlide = 30
 	// SegmentTileSize is that of the one ordinary tile which each segment has.
 	SegmentTileSize = 4 << 20
 )
