@@ -8,7 +8,7 @@ linters:
   settings:
     forbidigo:
       forbid:
-        - pattern: ^codec\.(Index|Block\w*|Slide\w*)Record(Kind)?\b
+        - pattern: ^codec\.(Index|Version|Block\w*|Slide\w*)Record(Kind)?\b
           msg: Only package tileindex keys and encodes the records of the index.
     misspell:
       # The technical term for each everyday word, in comments, messages and names of one word.

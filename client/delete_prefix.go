@@ -40,13 +40,21 @@ func (c *Client) DeletePrefix(ctx context.Context, bucket, prefix string, modifi
 		}
 	}
 	deletedCount = int(deletion.deletedCount.Load())
-	if err == nil || deletedCount == 0 || errors.Is(err, ErrUnknownOutcome) {
+	if err == nil || deletedCount == 0 {
 		return deletedCount, err
+	}
+	return deletedCount, newPartialError(ctx, fmt.Sprintf("the prefix delete stopped after %d tiles", deletedCount), err)
+}
+
+// newPartialError returns the ErrUnknownOutcome of a call that has had some effect, and has then failed with err.
+func newPartialError(ctx context.Context, progress string, err error) error {
+	if errors.Is(err, ErrUnknownOutcome) {
+		return err
 	}
 	if !errors.Is(err, ctx.Err()) {
 		err = errors.New(err.Error()) // A wrapped refusal or denial would mean that the call had no effect.
 	}
-	return deletedCount, fmt.Errorf("%w: the prefix delete stopped after %d tiles: %w", ErrUnknownOutcome, deletedCount, err)
+	return fmt.Errorf("%w: %s: %w", ErrUnknownOutcome, progress, err)
 }
 
 // isBeforeAllTiles reports whether no tile can have been modified before cutoff. A request cannot express such a time.

@@ -73,8 +73,12 @@ func (c *Client) closeIfFinished(ctx context.Context, upload uploadRef, isAbando
 	return c.closeUpload(ctx, upload)
 }
 
-// findObject returns the manifest of the upload's key, or nil unless the upload has written it.
+// findObject returns the manifest of the upload's key, or nil unless the upload has written it. A retained object
+// counts too.
 func (c *Client) findObject(ctx context.Context, upload uploadRef) (*manifest, error) {
+	if c.hasUndeletePeriod(upload.bucket) {
+		return c.findRetainedObject(ctx, upload)
+	}
 	info, err := c.Head(ctx, upload.bucket, upload.key)
 	switch {
 	case errors.Is(err, ErrNotFound):

@@ -30,7 +30,7 @@ type PurgeResult struct {
 	Receipt      PurgeReceipt
 }
 
-// Purge physically erases the deleted and overwritten tiles under prefix, and returns once every
+// Purge physically erases the deleted and overwritten tiles under prefix, retained ones too, and returns once every
 // reachable node has done so. It deletes no live tile, but aborts the uploads under prefix. Only ctx
 // limits how long it takes. It returns ErrLegalHold if a hold has a key under prefix. If it fails with
 // ErrUnavailable while nodes are down, the result has a receipt in which every node is pending.
@@ -39,7 +39,7 @@ func (c *Client) Purge(ctx context.Context, bucket, prefix string) (PurgeResult,
 }
 
 // PurgeName is Purge, but aborts only the uploads that name selects as a whole name: "study-1" does not
-// select "study-10/". It erases the deleted tiles of longer names too, which only brings their reclamation forward.
+// select "study-10/". It erases the dead tiles of longer names too, but not the retained ones, which only brings their reclamation forward.
 func (c *Client) PurgeName(ctx context.Context, bucket, name string) (PurgeResult, error) {
 	return c.purgePrefix(ctx, bucket, name, false)
 }
@@ -107,15 +107,20 @@ func (c *Client) eraseDeleted(ctx context.Context, request protocol.PurgeRequest
 	if err := c.checkPurge(ctx, request); err != nil {
 		return PurgeResult{}, err
 	}
-	for _, prefix := range request.Prefixes {
-		if err := c.abortPurgedUploads(ctx, request.Bucket, prefix, !request.IsWholeName); err != nil {
-			return PurgeResult{}, err
-		}
-	}
 	var counts protocol.PurgeCounts
+	if err := c.abortUploadsOf(ctx, request); err != nil {
+		return PurgeResult{}, err
+	}
 	for attempt := 1; ; attempt++ {
 		result, err := c.purgeOnce(ctx, request)
 		counts.Add(result.Receipt.PurgeCounts)
+		// The pieces of a retained object are unused only once a purge has removed it.
+		if err == nil && attempt == 1 && c.hasUndeletePeriod(request.Bucket) {
+			if err := c.abortUploadsOf(ctx, request); err != nil {
+				return PurgeResult{}, err
+			}
+			continue
+		}
 		result.Receipt.PurgeCounts = counts
 		if err != nil || len(result.PendingNodes) == 0 || attempt == purgeAttemptCount {
 			return result, err
@@ -133,6 +138,15 @@ func (c *Client) eraseDeleted(ctx context.Context, request protocol.PurgeRequest
 		}
 		c.sleep(ctx, purgeRetryDelay)
 	}
+}
+
+func (c *Client) abortUploadsOf(ctx context.Context, request protocol.PurgeRequest) error {
+	for _, prefix := range request.Prefixes {
+		if err := c.abortPurgedUploads(ctx, request.Bucket, prefix, !request.IsWholeName); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // abortPurgedUploads also frees the unused pieces of longer names, unless those are outside the credential's scope.

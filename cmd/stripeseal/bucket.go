@@ -29,6 +29,7 @@ type bucketSetCommand struct {
 	QuotaBytes     *bytesize.Size `name:"quota" placeholder:"SIZE" help:"Refuse puts once the bucket has this many bytes, such as 10TiB. 0 removes the limit."`
 	QuotaTileCount *int64         `name:"quota-tiles" placeholder:"COUNT" help:"Refuse puts once the bucket has this many tiles. 0 removes the limit."`
 
+	UndeletePeriod    *time.Duration `placeholder:"DURATION" help:"Keep deleted and overwritten tiles for this time, such as 168h, so that restore can bring them back. 0 frees them."`
 	Retention         *time.Duration `placeholder:"DURATION" help:"Forbid deleting and overwriting a tile before it has this age, such as 87600h. 0 removes the retention."`
 	MetadataGraceTime *time.Duration `name:"metadata-grace" placeholder:"DURATION" help:"Time from the first write of Zarr's metadata in which the retention permits overwrites. A new retention has 1h."`
 	IsLocked          bool           `name:"lock" help:"Permanently forbid shortening the retention and the undelete period, and deleting the bucket."`
@@ -37,6 +38,7 @@ type bucketSetCommand struct {
 
 func (c *bucketSetCommand) Run(ctx context.Context) error {
 	settings := client.BucketSettings{QuotaBytes: (*int64)(c.QuotaBytes), QuotaTileCount: c.QuotaTileCount}
+	settings.UndeletePeriod = c.UndeletePeriod
 	settings.Retention, settings.MetadataGraceTime, settings.IsLocked = c.Retention, c.MetadataGraceTime, c.IsLocked
 	if settings == (client.BucketSettings{}) {
 		return errors.New("no setting is given; see stripeseal bucket set --help")
@@ -111,6 +113,7 @@ func (f *bucketFlags) printSettings(ctx context.Context, connection *client.Clie
 	}
 	table := newTable()
 	fmt.Fprintf(table, "Bucket\t%s\nQuota\t%s\n", bucket.Name, quota)
+	fmt.Fprintf(table, "Undelete period\t%s\n", formatPeriod(bucket.Policy.UndeletePeriod))
 	fmt.Fprintf(table, "Retention\t%s\n", formatPeriod(bucket.Policy.Retention))
 	if bucket.Policy.Retention != 0 {
 		fmt.Fprintf(table, "Metadata grace\t%s\n", formatPeriod(bucket.Policy.MetadataGraceTime))

@@ -17,6 +17,7 @@ type commandLine struct {
 	Export     exportCommand     `cmd:"" help:"Copy a bucket or prefix to a directory."`
 	Changes    changesCommand    `cmd:"" help:"Show which slides are present, and which change, are completed or are deleted."`
 	Delete     deleteCommand     `cmd:"" help:"Delete a study, a directory or all tiles of a bucket."`
+	Restore    restoreCommand    `cmd:"" help:"Return a study, a directory or a bucket to its state at a past time."`
 	Purge      purgeCommand      `cmd:"" help:"Physically erase the deleted tiles with a key prefix."`
 	Audit      auditCommand      `cmd:"" help:"Show who has read, changed or administered what."`
 	Bucket     bucketCommand     `cmd:"" help:"Show or change the settings of a bucket."`

@@ -57,9 +57,10 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer connection.Close()
-	hadUpload := make([]bool, len(prefixes))
+	isKnown := make([]bool, len(prefixes))
 	for index, prefix := range prefixes {
-		hadUpload[index] = c.selectPrefix(prefix).hasOpenUpload(ctx, connection)
+		selected := c.selectPrefix(prefix)
+		isKnown[index] = selected.hasOpenUpload(ctx, connection) || selected.hasRetainedTiles(ctx, connection)
 	}
 	results, err := connection.PurgeBatch(ctx, c.Bucket, prefixes, c.IsPartial)
 	switch {
@@ -72,7 +73,7 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 	}
 	var firstErr error
 	for index, prefix := range prefixes {
-		firstErr = cmp.Or(firstErr, c.selectPrefix(prefix).printResult(ctx, connection, results[index], hadUpload[index]))
+		firstErr = cmp.Or(firstErr, c.selectPrefix(prefix).printResult(ctx, connection, results[index], isKnown[index]))
 	}
 	return firstErr
 }
@@ -107,10 +108,10 @@ func (c *purgeCommand) selectPrefix(prefix string) *purgeCommand {
 
 // printResult returns the error that decides the exit code.
 func (c *purgeCommand) printResult(
-	ctx context.Context, connection *client.Client, result client.PurgeResult, hadUpload bool,
+	ctx context.Context, connection *client.Client, result client.PurgeResult, isKnown bool,
 ) error {
 	var matchErr error
-	if hasLiveTile := c.printNotes(ctx, connection, result.Receipt); !hasLiveTile && !hadUpload && !c.IsAll && len(result.PendingNodes) == 0 {
+	if hasLiveTile := c.printNotes(ctx, connection, result.Receipt); !hasLiveTile && !isKnown && !c.IsAll && len(result.PendingNodes) == 0 {
 		matchErr = c.checkSelectionKnown(ctx, connection)
 	}
 	if matchErr != nil {

@@ -74,6 +74,15 @@ func (c *purgeCommand) hasOpenUpload(ctx context.Context, connection *client.Cli
 	})
 }
 
+// hasRetainedTiles reports whether a selected tile can be restored. It must precede the purge, which erases them.
+func (c *purgeCommand) hasRetainedTiles(ctx context.Context, connection *client.Client) bool {
+	if bucket, err := connection.GetBucket(ctx, c.Bucket); c.IsAll || err != nil || bucket.Policy.UndeletePeriod == 0 {
+		return false
+	}
+	slides, err := connection.ListRetained(ctx, c.Bucket, c.getSelection())
+	return err == nil && len(slides) > 0
+}
+
 // checkAuditLog covers the directories that the nodes have forgotten in a restart. The purge has flushed the log.
 // It returns errNoMatch only if the log records deletes and was read without an error.
 func (c *purgeCommand) checkAuditLog(ctx context.Context, connection *client.Client, directory string) error {

@@ -132,6 +132,15 @@ func (s *Service) recordRequest(sender caller, request any, response codec.Encod
 		if isDenied {
 			addPrefix(audit.ActionDelete, request.Bucket, request.Prefix)
 		}
+	case *protocol.RestoreRequest:
+		if isDenied {
+			addPrefix(audit.ActionRestore, request.Slice.Bucket, request.Slice.Prefix)
+		}
+	case *protocol.SelectionSlice:
+		// A listing asks every shard, so the first one records it.
+		if isDenied || request.Start == "" {
+			addPrefix(audit.ActionList, request.Bucket, request.Prefix)
+		}
 	case *protocol.PurgeRequest:
 		if request.IsWholeName {
 			detail = `{"is_whole_name":true}`

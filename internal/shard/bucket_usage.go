@@ -19,7 +19,7 @@ const (
 )
 
 // UploadUsageName is an entry of a UsageByBucket that is no bucket. Its Bytes are a shard's live bytes without the
-// sizes of its objects. Over all shards, the pieces of large objects cancel those sizes, which leaves the uploads.
+// sizes of its objects and retained tiles. Over all shards, the pieces of large objects cancel those sizes, which leaves the uploads.
 // Its TileCount counts the shards, because a leader of feature level 2 adds no such entry.
 const UploadUsageName = tile.UploadsSuffix
 
@@ -49,7 +49,7 @@ func (s *Service) AddUsage(sum UsageByBucket, id clustermap.ShardID, keys tile.R
 	if current := hosted.state.GetRangeState(); current.Phase != state.PhaseActive || current.Keys != keys || !hosted.state.IsUsageComplete() {
 		return false
 	}
-	uploadBytes := hosted.state.GetTotals().LiveBytes
+	uploadBytes := hosted.state.GetTotals().LiveBytes - hosted.state.GetTotals().Versions.Bytes
 	for bucket, usage := range hosted.state.VisitUsage {
 		uploadBytes -= usage.Bytes
 		sum.Add(bucket, BucketUsage{TileCount: usage.TileCount, Bytes: usage.Bytes})

@@ -44,7 +44,7 @@ func (w *tileWriter) collectSlide(
 	sender caller, request *protocol.DeletePrefixRequest, slice *deleteSlice, pins *writePins,
 ) (cursor protocol.Cursor, err error) {
 	locality := tile.NewPositionKey(request.Bucket, request.LocalityPrefix, request.LocalityPrefix)
-	if !w.selectsWholeSlide(sender, request, slice, locality) {
+	if keepsVersions(slice.holds, request.Bucket) || !w.selectsWholeSlide(sender, request, slice, locality) {
 		return cursor, nil
 	}
 	whole := tileindex.GetLocalityRange(locality)

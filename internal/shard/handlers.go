@@ -63,6 +63,9 @@ func (s *Service) addHandlers() {
 	handle(s, rpc.MethodFencePrefix, getWriter, (*tileWriter).fencePrefix)
 	handle(s, rpc.MethodFenceBucket, getWriter, (*tileWriter).fenceBucket)
 	handle(s, rpc.MethodFenceLegalHolds, getWriter, (*tileWriter).fenceLegalHolds)
+	handle(s, rpc.MethodRestore, func(current *leader) restorer { return restorer{current.writer} }, restorer.restore)
+	handle(s, rpc.MethodListRetained, getLeader, (*leader).listRetained)
+	handle(s, rpc.MethodFindManifest, getLeader, (*leader).findManifest)
 	handle(s, rpc.MethodPurge, getLeader, (*leader).purge)
 	handle(s, rpc.MethodFindDirectory, getLeader, (*leader).findDirectory)
 	handle(s, rpc.MethodChangeCatalog, getLeader, (*leader).changeCatalog)
@@ -225,6 +228,15 @@ func (l *leader) purge(sender caller, request *protocol.PurgeRequest) (codec.Enc
 	}
 	if err := l.term.ReadConfirmed(func() error { return nil }); err != nil {
 		return nil, err
+	}
+	if l.jobs.HasVersions() {
+		holds, err := l.writer.holds.getHolds(sender.clusterMap)
+		if err == nil {
+			err = l.jobs.Purger.CheckLockedVersions(request, holds)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	return l.jobs.Purger.PollPurge(sender.clusterMap, request, l.service.AuditLog)
 }

@@ -20,9 +20,10 @@ func (c caller) checkPrefixAccess(verb clustermap.Verb, bucket, prefix string, r
 	return protocol.NewError(protocol.StatusDenied, "access key %q may not %s the longer names that start with this prefix in bucket %q", c.accessKey, verb, bucket)
 }
 
-// checkPieceDelete denies a client's prefix delete of pieces that an object may refer to.
+// checkPieceDelete denies a client's prefix delete of pieces that an object may refer to. With an undelete period it checks
+// that of a node too, whose map may lack the period.
 func (s *Service) checkPieceDelete(sender caller, bucket, prefix string) error {
-	if sender.accessKey == "" || !tile.IsObjectContent(bucket, prefix) {
+	if !tile.IsObjectContent(bucket, prefix) || sender.accessKey == "" && s.Maps.GetMap().LegalHolds.GetPolicy(bucket).UndeletePeriod == 0 {
 		return nil
 	}
 	switch areUnused, err := s.Objects.ArePiecesUnused(bucket, prefix); {

@@ -202,7 +202,11 @@ func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequ
 			payload = append(payload, data)
 		}
 	}
-	w.checkInsert(write, precondition)
+	var pins writePins
+	defer pins.releaseKeys()
+	if err := w.prepareWrite(write, precondition, &pins); err != nil {
+		return state.WriteResult{}, false, err
+	}
 	if !write.IsInsert {
 		defer w.term.Index.Prefetch(precondition.Keys).Release()
 	}
@@ -218,7 +222,9 @@ func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequ
 		if err != nil {
 			return state.WriteResult{}, false, err
 		}
-		write.ModifiedAt = now.Timestamp.UnixMilli()
+		if write.ModifiedAt = now.Timestamp.UnixMilli(); write.Versioning != nil {
+			write.Versioning.ClockError = max(write.ModifiedAt-now.LikelyTime.UnixMilli(), 0)
+		}
 		w.orderer.SetOrigin(write, precondition)
 		result, isDuplicate, err = w.submitInWindow(write, &sequencer.Submission{Payload: payload, Precondition: precondition, Deadline: deadline})
 		if errors.Is(err, sequencer.ErrReserved) {

@@ -34,12 +34,9 @@ to a retry. With a delay of seconds, a retry after a minute can get 500. The fin
   The limit is now 1.75x, with the directory, so the tiles of those tests get none. I did not find why the second one stalled.
 - An expansion was not urgent for checkpoints, so an idle shard's checkpoint kept the other form.
 
-## The seam for undelete
+## Undelete
 
-`blockEffects.deleteBlocks` is the only place where a client's delete removes whole blocks, and `blockEffects.removeTile` where it removes one indexed tile.
-To retain a slide, write the two records of each block under another kind, with the time of the delete, and skip `updateSegment` and `countPage`: its segments and
-pages then stay live. Compaction must find those blocks (`findLiveMembers`, `listTableBlocks`). To retain a single tile, expand it first in `expandTargets`.
-Retention can use `Entry.GetOldestAt` and `Info.ModifiedAt` as bounds, and expand only between them, as `dateIndexedTiles` does.
+A bucket with an undelete period expands its tiles before it changes them; see undelete.md. Retained blocks could start at `blockEffects.deleteBlocks`.
 
 ## Open
 

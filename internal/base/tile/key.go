@@ -79,23 +79,15 @@ func NewCatalogKey(bucket, localityPrefix string) RoutingKey {
 
 // Split returns the bucket and the key (or the catalog record's locality prefix).
 func (k RoutingKey) Split() (bucket, key string) {
-	rest := string(k[hashLength:])
-	index := strings.IndexAny(rest, tileSeparator+catalogSeparator)
-	return rest[:index], rest[index+1:]
+	index := k.findSeparator()
+	return string(k[hashLength:index]), string(k[index+1:])
 }
 
 // GetHashPrefix returns as much of the hash as k has. k may be a bound of a Range.
 func (k RoutingKey) GetHashPrefix() RoutingKey { return k[:min(len(k), hashLength)] }
 
 // IsCatalog reports whether the key is that of a catalog record.
-func (k RoutingKey) IsCatalog() bool {
-	for index := hashLength; index < len(k); index++ {
-		if k[index] <= catalogSeparator[0] {
-			return k[index] == catalogSeparator[0]
-		}
-	}
-	return false
-}
+func (k RoutingKey) IsCatalog() bool { return k.hasSeparator(catalogSeparator) }
 
 // GetLocality returns the routing key's first bytes, up to the end of its locality prefix.
 func (k RoutingKey) GetLocality() RoutingKey {

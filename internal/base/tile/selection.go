@@ -25,3 +25,21 @@ func (s Selection) Expand() (keys, prefixes []string) {
 	}
 	return Scope(s.Prefix).Expand()
 }
+
+// MatchRoutingKey reports whether key is that of a selected tile of bucket. If not, no key from it up to next is
+// selected either, and an empty next means that none follows.
+func (s Selection) MatchRoutingKey(bucket string, key RoutingKey) (isSelected bool, next RoutingKey) {
+	start := key.GetHashPrefix() + RoutingKey(bucket+tileSeparator+s.Prefix)
+	switch {
+	case key < start:
+		return false, start
+	case !strings.HasPrefix(string(key), string(start)):
+		return false, GetPrefixEnd(key.GetHashPrefix())
+	case s.Contains(string(key[len(start)-len(s.Prefix):])):
+		return true, ""
+	}
+	if locality := key.GetLocality(); len(locality) > len(start) {
+		return false, GetPrefixEnd(locality)
+	}
+	return false, GetKeyRange(key).End
+}

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -48,3 +49,20 @@ func isConclusive(samples []bounds) bool {
 
 // convertToTime returns the calendar time that offset gives to the monotonic time now.
 func convertToTime(offset, now time.Duration) time.Time { return time.Unix(0, int64(offset+now)).UTC() }
+
+// findLikelyOffset returns the latest offset of the sample that agrees with the most others. Among equals it takes the
+// one that is nearest to the result of combineSamples.
+func findLikelyOffset(samples []bounds) time.Duration {
+	combined := combineSamples(samples).latest
+	countAgreeing := func(sample bounds) (count int) {
+		for _, other := range samples {
+			if other.earliest-Tolerance <= sample.latest && sample.earliest-Tolerance <= other.latest {
+				count++
+			}
+		}
+		return count
+	}
+	return slices.MaxFunc(samples, func(a, b bounds) int {
+		return cmp.Or(countAgreeing(a)-countAgreeing(b), cmp.Compare((b.latest-combined).Abs(), (a.latest-combined).Abs()))
+	}).latest
+}

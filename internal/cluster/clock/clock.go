@@ -53,6 +53,8 @@ type estimate struct {
 	bounds
 	// startedAt is the monotonic time at which the round began.
 	startedAt time.Duration
+	// outlierError is how far bounds.latest is ahead of the sample that most others agree with.
+	outlierError time.Duration
 	// localOffset is the offset from the monotonic clock to the local wall clock at startedAt.
 	localOffset time.Duration
 }
@@ -64,6 +66,9 @@ type Reading struct {
 	ClusterTime time.Time
 	// Timestamp is the time to store: ClusterTime, or the verified time if that is over Tolerance later.
 	Timestamp time.Time
+	// LikelyTime is Timestamp, unless that is too late because a wrong clock is among fewer than five samples. It is no
+	// bound, so it may only order a change against a time that a user gives.
+	LikelyTime time.Time
 	// Elapsed is at least Tolerance before the true time. Use ExpiryTime to destroy anything by its age.
 	Elapsed time.Time
 	// LocalError is how far the local clock is ahead, or behind if negative. It is 0 within Tolerance.
@@ -84,7 +89,7 @@ func (c *Clock) Read() (Reading, bool) {
 	current := c.current.Load()
 	if current == nil {
 		local := c.config.Scheduler.WallTime()
-		return Reading{ClusterTime: local, Timestamp: local}, false
+		return Reading{ClusterTime: local, Timestamp: local, LikelyTime: local}, false
 	}
 	reading, isOutdated := c.readEstimate(current)
 	if isOutdated {
@@ -147,6 +152,9 @@ func (c *Clock) readEstimate(current *estimate) (reading Reading, isOutdated boo
 			reading.Timestamp = verifiedTime
 		}
 	}
+	if reading.LikelyTime = reading.Timestamp; current.outlierError > Tolerance {
+		reading.LikelyTime = latest.Add(-current.outlierError)
+	}
 	return reading, local.Sub(convertToTime(current.localOffset, now)) > Tolerance
 }
 
@@ -156,7 +164,9 @@ func (c *Clock) runRounds() {
 		startedAt := scheduler.Now()
 		localOffset := time.Duration(scheduler.WallTime().UnixNano()) - scheduler.Now()
 		if samples, peers := collectSamples(c.config, &c.peerClocks, c.verified.Load()); samples != nil {
-			c.publishEstimate(&estimate{bounds: combineSamples(samples), startedAt: startedAt, localOffset: localOffset}, peers)
+			next := &estimate{bounds: combineSamples(samples), startedAt: startedAt, localOffset: localOffset}
+			next.outlierError = next.latest - findLikelyOffset(samples)
+			c.publishEstimate(next, peers)
 		} else {
 			sched.Sleep(scheduler, retryInterval)
 		}

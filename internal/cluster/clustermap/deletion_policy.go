@@ -12,6 +12,8 @@ import (
 type DeletionPolicy struct {
 	// UndeletePeriod is the time for which a deleted or overwritten tile can be restored.
 	UndeletePeriod time.Duration `json:"undelete_period,omitempty"`
+	// UndeleteStart is the Unix milliseconds from which all changes were kept when UndeletePeriod was last raised.
+	UndeleteStart int64 `json:"undelete_start,omitempty"`
 	// Retention is the age below which a tile can be neither deleted nor overwritten.
 	Retention time.Duration `json:"retention,omitempty"`
 	// MetadataGraceTime is the time from the first write of a key of Zarr's metadata in which Retention permits overwrites.

@@ -61,7 +61,7 @@ func planBucketChange(current *state, request *protocol.BucketRequest, now time.
 	case protocol.BucketSetCORS:
 		bucket.CORS = request.CORS
 	case protocol.BucketSetSettings:
-		return planBucketSettings(current, request.Name, request.Settings)
+		return planBucketSettings(current, request.Name, request.Settings, now)
 	case protocol.BucketClose:
 		bucket.ClosedVersion = cmp.Or(bucket.ClosedVersion, current.newDelta().Version)
 	case protocol.BucketDelete, protocol.BucketReopen:
@@ -80,7 +80,7 @@ func planBucketChange(current *state, request *protocol.BucketRequest, now time.
 	return changes, err
 }
 
-// checkBucketDeletable returns an error if a legal hold or a lock keeps the bucket name, even while it is empty.
+// checkBucketDeletable returns an error if a legal hold, a lock or an undelete period keeps the bucket name, even while it is empty.
 func checkBucketDeletable(current *state, name string) error {
 	if hold := current.LegalHolds.FindOverlap(name, ""); hold != nil {
 		return protocol.NewLegalHoldError(hold)
@@ -88,6 +88,9 @@ func checkBucketDeletable(current *state, name string) error {
 	// A new bucket of that name would have no policy.
 	if current.Buckets[name].Policy.IsLocked {
 		return protocol.NewLockError("the bucket %q cannot be deleted", name)
+	}
+	if period := current.Buckets[name].Policy.UndeletePeriod; period > 0 {
+		return protocol.NewError(protocol.StatusDenied, "the bucket %q has an undelete period of %v; to delete it with its retained tiles, set that to 0 first", name, period)
 	}
 	return nil
 }

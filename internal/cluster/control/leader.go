@@ -188,7 +188,11 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		err = l.commitRequest(protocol.RequestID{}, func(current *state) (*delta, error) { return l.planJoin(current, request.Join, request.MaxLevel) })
 	case request.Bucket != nil:
 		plan := func(current *state) (*delta, error) {
-			return planBucketChange(current, request.Bucket, l.config.Scheduler.WallTime())
+			now, err := l.readBucketTime(request.Bucket)
+			if err != nil {
+				return nil, err
+			}
+			return planBucketChange(current, request.Bucket, now)
 		}
 		// Closing a bucket must not make the expected version of its own deletion stale.
 		plan = l.subjects.requireUnchanged(request.Bucket.ExpectedVersion, listBucketSubjects(request.Bucket), request.Bucket.Action != protocol.BucketClose, plan)

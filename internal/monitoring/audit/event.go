@@ -26,6 +26,7 @@ const (
 	// ActionConnect is a connection or a request of the Go client that did not get as far as its handler.
 	ActionConnect Action = "connect"
 
+	ActionRestore          Action = "restore"
 	ActionPurge            Action = "purge"
 	ActionPurgeReceipt     Action = "purge_receipt"
 	ActionCreateBucket     Action = "create_bucket"
@@ -54,7 +55,7 @@ const (
 // Actions lists the constants above, and the names of the requests of package control.
 var Actions = []Action{
 	ActionRead, ActionList, ActionWrite, ActionDelete, ActionUpload, ActionExpire, ActionConnect,
-	ActionPurge, ActionPurgeReceipt, ActionCreateBucket, ActionDeleteBucket, ActionCloseBucket, ActionReopenBucket, ActionSetLegalHold, ActionReleaseLegalHold, ActionSetLifecycle, ActionSetCORS, ActionSetBucket,
+	ActionRestore, ActionPurge, ActionPurgeReceipt, ActionCreateBucket, ActionDeleteBucket, ActionCloseBucket, ActionReopenBucket, ActionSetLegalHold, ActionReleaseLegalHold, ActionSetLifecycle, ActionSetCORS, ActionSetBucket,
 	ActionJoinNode, ActionReloadNode, ActionRenewCertificate, ActionRecover, ActionDiscardRecords, ActionListLegalHolds, ActionReadStatus, ActionGap, ActionUnknown,
 	"create_credential", "revoke_credential", "list_credentials", "change_settings", "finalize_upgrade", "confirm_time",
 	"drain_node", "undrain_node", "remove_node", "hold_nodes", "start_rebalance", "cancel_rebalance", "fail_over", "reset_backup",

@@ -16,7 +16,7 @@ var (
 	}{
 		{rpc.MethodWrite, "write"}, {rpc.MethodWriteDirect, "write_direct"}, {rpc.MethodRead, "read"},
 		{rpc.MethodScan, "scan"}, {rpc.MethodScanCatalog, "scan_catalog"},
-		{rpc.MethodDeletePrefix, "delete_prefix"}, {rpc.MethodDeleteLocalities, "delete_localities"},
+		{rpc.MethodRestore, "restore"}, {rpc.MethodDeletePrefix, "delete_prefix"}, {rpc.MethodDeleteLocalities, "delete_localities"},
 		{rpc.MethodPurge, "purge"}, {rpc.MethodFenceBucket, "fence_bucket"},
 	}
 	// timedMethods leaves out reads, which the gateway times.

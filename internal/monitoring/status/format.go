@@ -113,7 +113,13 @@ func (s *Status) PrintSummary(output io.Writer) error {
 	if s.LegalHoldCount > 0 {
 		printRow(table, true, "Legal holds", "%s; `stripeseal legal-hold list` shows them", humanize.Comma(int64(s.LegalHoldCount)))
 	}
-	printRow(table, s.HasTileTotals, "Tiles", "%s in %v, of which %v staged", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes), bytesize.Size(s.StagedBytes))
+	if s.RetainedTileCount == 0 {
+		printRow(table, s.HasTileTotals, "Tiles", "%s in %v, of which %v staged", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes), bytesize.Size(s.StagedBytes))
+	} else {
+		printRow(table, s.HasTileTotals, "Tiles", "%s in %v", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes-s.RetainedBytes))
+		printRow(table, s.HasTileTotals, "Retained", "%s deleted or overwritten tiles in %v", humanize.Comma(s.RetainedTileCount), bytesize.Size(s.RetainedBytes))
+		printRow(table, s.HasTileTotals, "Staged", "%v of both", bytesize.Size(s.StagedBytes))
+	}
 	s.printSlideRecords(table)
 	printRow(table, s.HasTileTotals, "Segments", "%d in %v, of which %d degraded", s.SegmentCount, bytesize.Size(s.StoredBytes), s.DegradedSegmentCount)
 	degradedNote := ""

@@ -95,6 +95,10 @@ type Status struct {
 	// SlideRecordCount counts each slide once for each shard that has tiles of it. It is nil unless every shard knows
 	// its slides.
 	SlideRecordCount *int64 `json:"slide_record_count"`
+	// RetainedTileCount and RetainedBytes are the deleted and overwritten tiles that can be restored. LiveBytes includes
+	// them, and TileCount does not.
+	RetainedTileCount int64 `json:"retained_tile_count"`
+	RetainedBytes     int64 `json:"retained_bytes"`
 	// SlideIndexTileCount is the tiles whose entries a slide index has replaced.
 	SlideIndexTileCount int64 `json:"slide_index_tile_count"`
 	// IndexBytes is the size of the index's table files on the SSDs of all reachable nodes.

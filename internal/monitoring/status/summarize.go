@@ -164,6 +164,7 @@ func (s *Status) addReport(report leaderReport) {
 	s.TileCount += report.TileCount
 	s.SlideIndexTileCount += report.SlideIndexTileCount
 	s.LiveBytes += report.LiveBytes
+	s.RetainedTileCount, s.RetainedBytes = s.RetainedTileCount+report.RetainedTileCount, s.RetainedBytes+report.RetainedBytes
 	s.DeadBytes += report.DeadBytes
 	s.StagedBytes += report.StagedBytes
 	s.SegmentCount += report.SegmentCount

@@ -29,6 +29,7 @@ const (
 	BlockRecordKind          = 0xd8 // last routing key: tileindex.Block
 	BlockBodyRecordKind      = 0xd9 // last routing key: the keys, locations and sizes of that block
 	StaleTrailerRecordKind   = 0xda // segment ID: nothing; the segment has had a tileindex.TrailerStale
+	VersionRecordKind        = 0xe8 // tile.NewVersionKey: tileindex.Version, and an index entry
 	HistoryRecordKind        = 0xc8 // log, generation, offset: a part of the writehistory.History
 
 	// The change feed, at feature level 3.
@@ -69,6 +70,7 @@ var recordFormats = [256]struct {
 	BlockRecordKind:          {"block of a slide index", RecordVersion1},
 	BlockBodyRecordKind:      {"block body of a slide index", RecordVersion1},
 	StaleTrailerRecordKind:   {"stale trailer record", RecordVersion1},
+	VersionRecordKind:        {"version record", RecordVersion1},
 	HistoryRecordKind:        {"history record", RecordVersion1},
 
 	OutboxRecordKind:          {"outbox record", RecordVersion1},

@@ -94,6 +94,7 @@ type Set struct {
 	compactor    *compactor
 	repairer     *repairer
 	slides       *slideMaintainer
+	versions     *versionExpirer
 
 	sharedCompactor *sharedCompactor
 	adoptionLock    *sched.Semaphore
@@ -119,6 +120,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	j.Splitter = &Splitter{environment: e, sealer: j.Sealer, load: loadTracker{limit: node.splitLoad, windowStart: term.Now()}}
 	j.slides = &slideMaintainer{environment: e, unbalanced: map[tile.RoutingKey]struct{}{}}
 	e.Details, j.SlideIndexer = details.NewSource(term), newSlideIndexer(e)
+	j.versions = &versionExpirer{environment: e}
 	j.Purger = &Purger{
 		environment: e, reclaimer: j.Reclaimer, splitter: j.Splitter, sealer: j.Sealer, checkpointer: j.Checkpointer,
 		requests: map[protocol.RequestID]*purgeProgress{},
@@ -156,6 +158,7 @@ func (j *Set) Schedule() {
 	j.slides.scheduleMaintenance(clusterMap)
 	j.SlideIndexer.scheduleIndexing(clusterMap)
 	j.SlideIndexer.scheduleHistoryExpiry(clusterMap)
+	j.versions.scheduleExpiry(clusterMap)
 }
 
 // isAwaitingImport reports whether the shard is the child of a split whose import has not begun. A task that started now

@@ -53,7 +53,7 @@ func (r *relocator) markLostTiles(payloadIndexes []uint64) error {
 		marking := &state.LoseOperation{}
 		for _, staged := range batch {
 			if r.isStagedTileUnreadable(staged) {
-				marking.Tiles.Moves = append(marking.Tiles.Moves, state.Move{Key: staged.key, Source: staged.source})
+				marking.Tiles.Moves = append(marking.Tiles.Moves, state.Move{Key: staged.getRecordKey(), Source: staged.source})
 			}
 		}
 		readable := slices.DeleteFunc(slices.Clone(batch), func(staged *liveTile) bool { return staged.data == nil })

@@ -27,6 +27,9 @@ const (
 	purgeRetention = time.Minute
 	// purgeFreeTimeout bounds the wait for the shards that refer to a segment.
 	purgeFreeTimeout = time.Minute
+	// maxEvacuationCount bounds the attempts to empty a payload or a segment. A tile that is retained or restored during
+	// its move stays behind.
+	maxEvacuationCount = 8
 )
 
 // Purger runs the purges of one term. A new leader starts a purge again when its sender asks.
@@ -81,6 +84,9 @@ func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRe
 		var pending []clustermap.NodeID
 		var counts protocol.PurgeCounts
 		p.runner.start(task{kind: jobPurge, run: func() (err error) {
+			if err := p.purgeVersions(request); err != nil {
+				return fmt.Errorf("remove the retained tiles: %w", err)
+			}
 			pending, err = p.runPurge(newPurgeTarget(request.Bucket, request.Prefixes...), &counts, p.redactAuditLog(auditLog, request))
 			return err
 		}, finish: func(err error) {
@@ -183,7 +189,24 @@ func (p *Purger) purgePayloads(target purgeTarget, counts *protocol.PurgeCounts)
 		}
 	}
 	counts.PayloadCount = len(affected)
-	return p.relocator.restagePayloads(affected, device.CausePurge)
+	for attemptCount := 1; ; attemptCount++ {
+		if err := p.relocator.restagePayloads(affected, device.CausePurge); err != nil || !p.HasVersions() {
+			return err
+		}
+		affected = slices.DeleteFunc(affected, func(index uint64) bool {
+			_, isStaged := p.relocator.findPayload(index)
+			return !isStaged
+		})
+		if len(affected) == 0 {
+			return nil
+		} else if attemptCount == maxEvacuationCount {
+			return fmt.Errorf("%d payloads still have live tiles after %d attempts to move them", len(affected), attemptCount)
+		}
+		// The payloads are released just after their last move is readable.
+		if err := p.term.Sleep(pollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (p *Purger) purgeSegments(target purgeTarget, counts *protocol.PurgeCounts) error {
@@ -268,7 +291,13 @@ func (p *Purger) evacuateSegment(record state.SegmentRecord, target purgeTarget,
 	if err != nil || !isAffected {
 		return false, err
 	}
-	return true, rewrite([]state.SegmentRecord{record}, device.CausePurge)
+	for range maxEvacuationCount {
+		err = rewrite([]state.SegmentRecord{record}, device.CausePurge)
+		if err != nil || !p.HasVersions() || p.relocator.getLiveBytes(record.Layout) == 0 {
+			break
+		}
+	}
+	return true, err
 }
 
 func (p *Purger) hasDeadMatch(record state.SegmentRecord, target purgeTarget, isShared bool) (bool, error) {

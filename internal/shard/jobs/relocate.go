@@ -40,11 +40,13 @@ type relocator struct {
 
 // liveTile is a tile that is being stored in a new location.
 type liveTile struct {
-	key      tile.RoutingKey
-	source   tileindex.Location
-	size     int
-	checksum uint32
-	data     []byte
+	key tile.RoutingKey
+	// versionKey is empty unless the tile is retained.
+	versionKey tile.RoutingKey
+	source     tileindex.Location
+	size       int
+	checksum   uint32
+	data       []byte
 	// slide is empty until identifySlides.
 	slide tile.RoutingKey
 	// partialKey is what the directory of the tile's new segment has of key, or empty for all of it.
@@ -57,8 +59,13 @@ type liveTile struct {
 	trailer   tileindex.Trailer
 }
 
+// newLiveTile takes the key of a tile or of a version.
 func newLiveTile(key tile.RoutingKey, entry tileindex.Entry) *liveTile {
-	return &liveTile{key: key, source: entry.Location, size: entry.Info.Size, checksum: entry.Info.Checksum, info: entry.Info}
+	created := &liveTile{key: key, source: entry.Location, size: entry.Info.Size, checksum: entry.Info.Checksum, info: entry.Info}
+	if key.IsVersion() {
+		created.key, created.versionKey = key.GetTileKey(), key
+	}
+	return created
 }
 
 func sumSizes(tiles []*liveTile) int {
@@ -105,7 +112,7 @@ func (r *relocator) chooseStripeLimits(cause device.Cause) (stripeLimits, error)
 	return newStripeLimits(geometry, r.term.Maps.GetMap()), err
 }
 
-// packStripes divides tiles, which have distinct keys and are oldest first, into full stripes. It
+// packStripes divides tiles, which are oldest first, into full stripes. It
 // stops when no stripe can be filled, or when isEnough accepts the size and count of the rest.
 func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes, restCount int) bool) (stripes [][]*liveTile, rest []*liveTile) {
 	planTrailers(tiles, limits)
@@ -298,7 +305,7 @@ func (r *relocator) commitMoves(written *WrittenStripe, cause device.Cause, slic
 		relocation := &state.RelocateOperation{Cause: cause, Target: written.record.Layout.ID, Added: added, Moves: make([]state.Move, len(tiles))}
 		for index, moved := range tiles {
 			relocation.Moves[index] = state.Move{
-				Key: moved.key, Source: moved.source, Offset: moved.targetOffset,
+				Key: moved.getRecordKey(), Source: moved.source, Offset: moved.targetOffset,
 				Trailer: moved.trailer, TrailerHash: moved.trailer.HashFields(&moved.info),
 			}
 		}
@@ -320,7 +327,7 @@ func (r *relocator) restageTiles(tiles []*liveTile, cause device.Cause) error {
 		relocation := &state.RelocateOperation{Cause: cause}
 		var payload [][]byte
 		for offset := 0; len(tiles) > 0 && offset < restageSliceBytes && len(payload) < relocateSliceCount; tiles = tiles[1:] {
-			relocation.Moves = append(relocation.Moves, state.Move{Key: tiles[0].key, Source: tiles[0].source, Offset: offset})
+			relocation.Moves = append(relocation.Moves, state.Move{Key: tiles[0].getRecordKey(), Source: tiles[0].source, Offset: offset})
 			// The copy keeps the payload cache from retaining the larger buffer that data is part of.
 			tiles[0].data = slices.Clone(tiles[0].data)
 			if err := verifyTiles(tiles[:1]); err != nil {

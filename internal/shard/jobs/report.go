@@ -47,7 +47,10 @@ type Report struct {
 	SlideRecordCount *int64 `json:"slide_record_count,omitempty"`
 	// SlideIndexTileCount is the tiles that have no entry of their own.
 	SlideIndexTileCount int64 `json:"slide_index_tile_count,omitempty"`
-	// LiveBytes includes StagedBytes.
+	// RetainedTileCount and RetainedBytes are the deleted and overwritten tiles that can be restored.
+	RetainedTileCount int64 `json:"retained_tile_count,omitempty"`
+	RetainedBytes     int64 `json:"retained_bytes,omitempty"`
+	// LiveBytes includes StagedBytes and the contents of retained tiles.
 	LiveBytes   int64 `json:"live_bytes"`
 	StagedBytes int64 `json:"staged_bytes"`
 	// DeadBytes is the deleted and overwritten tiles in segments that are not freed yet.
@@ -111,6 +114,7 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 	if slides := j.state.GetSlideStatus(); slides.Phase == tileindex.SlidesKnown {
 		report.SlideRecordCount = &slides.SlideCount
 	}
+	report.RetainedTileCount, report.RetainedBytes = j.state.GetTotals().Versions.TileCount, j.state.GetTotals().Versions.Bytes
 	report.SlideIndexTileCount = j.state.GetTotals().Indexed.TileCount
 	report.RebalanceRemainingBytes = j.Rebalancer.getRemainingBytes(clusterMap.Settings.Rebalance)
 	if j.state.GetTotals().PinnedBytes > 0 {

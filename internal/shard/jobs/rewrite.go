@@ -122,7 +122,7 @@ func (r *relocator) expandTiles(sources []segmentTiles, cause device.Cause) (rel
 	var keys []tile.RoutingKey
 	for _, source := range sources {
 		for _, moved := range source.tiles {
-			keys = append(keys, moved.key)
+			keys = append(keys, moved.getRecordKey())
 		}
 	}
 	slices.Sort(keys)
@@ -134,7 +134,7 @@ func (r *relocator) expandTiles(sources []segmentTiles, cause device.Cause) (rel
 			continue
 		}
 		sources[index].tiles = slices.DeleteFunc(sources[index].tiles, func(moved *liveTile) bool {
-			position, _ := slices.BinarySearch(keys, moved.key)
+			position, _ := slices.BinarySearch(keys, moved.getRecordKey())
 			current := &records[position]
 			isUnchanged := current.Exists && current.Entry.Location.IsSameAs(moved.source)
 			moved.info, moved.checksum = current.Entry.Info, current.Entry.Info.Checksum

@@ -45,6 +45,7 @@ const (
 	jobSlideRecords
 	jobSlideIndex
 	jobHistoryExpiry
+	jobVersionExpiry
 	jobKindCount
 )
 
@@ -84,6 +85,7 @@ var jobRules = [jobKindCount]struct {
 	jobAdoption:         {"adoption", 1, nil},
 	// A child takes over the partitions and tombstones, and a step would write a purged name to the journal again.
 	jobHistoryExpiry: {"history expiry", 1, []jobKind{jobSplit}},
+	jobVersionExpiry: {"version expiry", 1, []jobKind{jobSplit, jobPurge}},
 	jobSlideIndex:    {"slide index", 1, []jobKind{jobSplit, jobPurge}},
 	jobSlideRecords:  {"slide records", 1, []jobKind{jobSplit, jobPurge}},
 }

@@ -62,6 +62,11 @@ func (r *repairer) listIntactTiles(record state.SegmentRecord, broken *brokenSeg
 				tiles = append(tiles, newLiveTile(key, entry))
 			}
 		}
+		isMember := func(location tileindex.Location) bool { return location.Segment == record.Layout.ID }
+		for _, retained := range findRetainedTiles(index, []tile.Range{keys}, isMember) {
+			hasLostTile = hasLostTile || broken.hasLostRange(retained.source.Offset, retained.size)
+			tiles = append(tiles, retained)
+		}
 	})
 	slices.SortFunc(tiles, func(a, b *liveTile) int { return a.source.Offset - b.source.Offset })
 	return tiles, hasLostTile, err

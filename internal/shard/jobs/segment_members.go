@@ -47,6 +47,24 @@ func findLiveMembers(index *tileindex.Reader, id chunkstore.SegmentID, members [
 			}
 		}
 	}
+	live = append(live, findRetainedMembers(index, id, members)...)
 	slices.SortFunc(live, func(a, b *liveTile) int { return a.source.Offset - b.source.Offset })
 	return live
+}
+
+// findRetainedMembers is the part of findLiveMembers that versions locate.
+func findRetainedMembers(index *tileindex.Reader, id chunkstore.SegmentID, members []segment.Tile) []*liveTile {
+	if _, hasVersions := index.FindVersionedKey(tileindex.AllKeys); !hasVersions {
+		return nil
+	}
+	ranges, isMemberOffset := make([]tile.Range, len(members)), map[int]bool{}
+	for position, member := range members {
+		ranges[position], isMemberOffset[member.Offset] = tile.GetKeyRange(member.Key), true
+		if member.IsKeyPartial {
+			ranges[position].End = tile.GetPrefixEnd(member.Key)
+		}
+	}
+	return findRetainedTiles(index, ranges, func(location tileindex.Location) bool {
+		return location.Segment == id && isMemberOffset[location.Offset]
+	})
 }

@@ -106,7 +106,7 @@ func (s *Splitter) noteChanges(applied *state.Applied) {
 }
 
 func (s *splitCopy) noteChange(key tile.RoutingKey) {
-	if s.keys.Contains(key) {
+	if s.keys.Contains(key.GetTileKey()) {
 		if s.isOverrun = s.isOverrun || len(s.changedKeys) >= maxChangedKeys; !s.isOverrun {
 			s.changedKeys[key] = struct{}{}
 		}
@@ -355,9 +355,9 @@ func (s *Splitter) WaitForHandoff() {
 	}
 }
 
-// visitKeySlices calls visit with the index's keys in a range, one bounded slice at a time.
+// visitKeySlices calls visit with the index's keys in a range and then with those of their versions, one bounded slice at a time.
 func visitKeySlices(term *leadership.Term, keys tile.Range, includesIndexed bool, visit func(keys []tile.RoutingKey) error) error {
-	for {
+	for whole := keys; ; {
 		var slice []tile.RoutingKey
 		err := term.Index.Read(keys, func(index *tileindex.Reader) {
 			if !includesIndexed {
@@ -367,8 +367,10 @@ func visitKeySlices(term *leadership.Term, keys tile.Range, includesIndexed bool
 				slice = append(slice, index.GetKey())
 			}
 		})
-		if err != nil || len(slice) == 0 {
+		if err != nil {
 			return err
+		} else if len(slice) == 0 {
+			return visitVersionSlices(term.Index, whole, visit)
 		}
 		keys.Start = slice[len(slice)-1] + "\x00"
 		if err := errors.Join(term.Sleep(0), visit(slice)); err != nil {

@@ -63,7 +63,7 @@ func (s *childCopy) copyRange() error {
 
 // copyOwnKeys copies those of the sorted keys that are in the child's range.
 func (s *childCopy) copyOwnKeys(keys []tile.RoutingKey) error {
-	own := slices.DeleteFunc(slices.Clone(keys), func(key tile.RoutingKey) bool { return !s.target.Keys.Contains(key) })
+	own := slices.DeleteFunc(slices.Clone(keys), func(key tile.RoutingKey) bool { return !s.target.Keys.Contains(key.GetTileKey()) })
 	for slice := range slices.Chunk(own, importSliceCount) {
 		if err := s.copyKeys(slice); err != nil {
 			return err

@@ -31,7 +31,7 @@ func (s *Splitter) limitChildren(starts []tile.RoutingKey) ([]tile.RoutingKey, e
 					lastKeys[entry.GetPage().Segment] = key
 				}
 				if entry.Location.IsSealed() {
-					lastKeys[entry.Location.Segment] = key
+					lastKeys[entry.Location.Segment] = max(lastKeys[entry.Location.Segment], key.GetTileKey())
 				}
 			}
 		})

@@ -17,7 +17,7 @@ const entrySize = 100
 
 // getTileWeight returns the size of the shard's entries and blocks.
 func getTileWeight(totals state.Totals) int64 {
-	return totals.TileCount - totals.Indexed.TileCount + totals.Indexed.Bytes/entrySize
+	return totals.TileCount - totals.Versions.Count - totals.Indexed.TileCount + totals.Indexed.Bytes/entrySize
 }
 
 // weightedKey is the key of a record, or the first key of a block.

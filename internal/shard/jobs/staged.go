@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,22 +20,36 @@ func (r *relocator) listStagedTiles(payloadIndexes []uint64) ([]*liveTile, error
 		return nil, err
 	}
 	var tiles []*liveTile
+	hasVersions := r.HasVersions()
 	err = r.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
+		// Only the index has the entries of a payload with a retained tile.
+		var versionRanges []tile.Range
+		isLookedUp := map[uint64]bool{}
 		for position, payloadIndex := range payloadIndexes {
 			previousCount := len(tiles)
 			addTile := func(key tile.RoutingKey, entry tileindex.Entry) { tiles = append(tiles, newLiveTile(key, entry)) }
 			if r.state.VisitStagedEntries(payloadIndex, keys[position], addTile) {
 				continue
 			}
-			tiles = tiles[:previousCount]
+			tiles, isLookedUp[payloadIndex] = tiles[:previousCount], true
 			// A key can occur twice in a payload. Offsets rise, so the live one is listed once.
 			listed := map[int]struct{}{}
 			for _, key := range keys[position] {
+				if hasVersions {
+					versionRanges = append(versionRanges, tile.GetKeyRange(key))
+				}
 				entry, isFound := index.FindEntry(key)
 				if _, isListed := listed[entry.Location.Offset]; isFound && !isListed && entry.Location.PayloadIndex == payloadIndex {
 					tiles, listed[entry.Location.Offset] = append(tiles, newLiveTile(key, entry)), struct{}{}
 				}
 			}
+		}
+		isListed := func(location tileindex.Location) bool { return isLookedUp[location.PayloadIndex] }
+		if retained := findRetainedTiles(index, versionRanges, isListed); len(retained) > 0 {
+			tiles = append(tiles, retained...)
+			slices.SortFunc(tiles, func(a, b *liveTile) int {
+				return cmp.Or(cmp.Compare(a.source.PayloadIndex, b.source.PayloadIndex), a.source.Offset-b.source.Offset)
+			})
 		}
 	})
 	return tiles, err

@@ -108,6 +108,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 	m.mutex.Lock()
 	c.startPosition = m.totals.position
 	m.usage.addRecords(records, -1)
+	m.totals.Versions.addRecords(records, -1)
 	for index, entry := range entries {
 		results[index] = c.applyEntry(entry, commands[index])
 	}
@@ -116,6 +117,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex
 		return Applied{}, err
 	}
 	m.usage.addRecords(records, 1)
+	m.totals.Versions.addRecords(records, 1)
 	m.pruneUrgentKeys(records...)
 	c.checkInvariants()
 	c.applied.LayoutChanges = m.segments.countChanges(batch, m.totals.AppliedIndex, c.hasLevel3)
@@ -178,6 +180,9 @@ func (c *applyContext) applyEntry(entry replication.Entry, decoded Command) []Wr
 
 // stageTile records that the current operation's payload has the content of key at offset.
 func (c *applyContext) stageTile(key tile.RoutingKey, offset int) tileindex.Location {
+	if key.IsVersion() {
+		key, c.payload.entries = key.GetTileKey(), nil
+	}
 	c.payloadKeys = append(c.payloadKeys, key)
 	return tileindex.Location{PayloadIndex: c.payload.Ref.Index, Offset: c.payloadOffset + offset}
 }

@@ -84,7 +84,7 @@ func (t *usageTable) addUsage(key tile.RoutingKey, added BucketUsage) {
 // addRecords is called with sign -1 before the operations change records, and with 1 afterwards.
 func (t *usageTable) addRecords(records []tileindex.Record, sign int64) {
 	for index := range records {
-		if record := &records[index]; record.Exists && (t.isComplete || record.Key < t.cursor) && !record.Key.IsCatalog() {
+		if record := &records[index]; record.Exists && !record.IsVersion() && (t.isComplete || record.Key < t.cursor) && !record.Key.IsCatalog() {
 			t.addEntry(record.Key, &record.Entry, sign)
 		}
 	}
@@ -199,7 +199,7 @@ func (v View) GetBucketUsage(bucket string) BucketUsage {
 // GetObjectCount returns the tiles without the pieces and records of uploads, once those are counted. It needs the lock.
 func (v View) GetObjectCount() int64 {
 	if !v.IsUsageComplete() {
-		return v.machine.totals.TileCount
+		return v.machine.totals.TileCount - v.machine.totals.Versions.Count
 	}
 	return v.machine.usage.objectCount
 }

@@ -27,6 +27,9 @@ func (o *WriteOperation) loadRecords(records *tileindex.Update) {
 	for index := range o.Mutations {
 		records.Request(tile.NewRoutingKey(o.Bucket, o.Mutations[index].Key), &o.Records[index], o.IsInsert)
 	}
+	if o.Versioning != nil {
+		o.requestVersions(records)
+	}
 }
 
 func (o *WriteOperation) apply(c *applyContext) WriteResult {
@@ -40,17 +43,17 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 	}
 	result := WriteResult{ModifiedAt: o.ModifiedAt, SliceEnd: o.SliceEnd}
 	result.DeletedCount = blockEffects{c}.deleteBlocks(o.DeletedBlocks, stamp)
-	stagedOffset := 0
+	stagedOffset, versions := 0, versionEffects{c, o}
 	for index := range o.Mutations {
 		mutation, target := &o.Mutations[index], o.Records[index]
 		var stored tileindex.Location
 		if placed := o.GetPlacement(index); placed.SegmentNumber > 0 {
 			stored = tileindex.Location{Segment: o.Segments[placed.SegmentNumber-1].Layout.ID, Offset: placed.Offset, Trailer: placed.Trailer}
-		} else if mutation.Kind == protocol.MutationPut && mutation.Info.Size > 0 {
+		} else if mutation.Kind == protocol.MutationPut && mutation.Info.Size > 0 && !o.IsRestore() {
 			stored = c.stageTile(target.Key, stagedOffset)
 			stagedOffset += mutation.Info.Size
 		}
-		if outcome := CheckCondition(mutation, target); outcome != protocol.OutcomeOK {
+		if outcome := o.checkMutation(index); outcome != protocol.OutcomeOK {
 			if result.Outcomes == nil {
 				result.Outcomes = make([]protocol.Outcome, len(o.Mutations))
 			}
@@ -63,6 +66,11 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 		}
 		switch mutation.Kind {
 		case protocol.MutationPut:
+			if versions.addVersion(index); o.IsRestore() {
+				versions.restoreTile(index)
+				c.update.NoteChange(target, stamp, true)
+				continue
+			}
 			attributes := getNewAttributes(mutation, target)
 			if stored.Trailer.State == tileindex.TrailerComplete && mutation.Info.ModifiedAt != mutation.GetModifiedAt(o.ModifiedAt) ||
 				len(attributes) != len(mutation.Info.Attributes) {
@@ -74,6 +82,7 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 			c.putTile(target, entry)
 			c.update.NoteChange(target, stamp, true)
 		case protocol.MutationSetAttributes:
+			versions.addVersion(index)
 			target.Entry.Info.Attributes = tile.ReplaceAttributes(target.Entry.Info.Attributes, getNewAttributes(mutation, target))
 			target.Entry.Info.ModifiedAt, target.IsChanged = o.ModifiedAt, true
 			markTrailerStale(c, &target.Entry.Location)
@@ -83,6 +92,7 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 			}
 		case protocol.MutationDelete:
 			if target.Exists && (o.ModifiedBefore == 0 || target.Entry.Info.ModifiedAt < o.ModifiedBefore) {
+				versions.addVersion(index)
 				c.deleteTile(target)
 				c.update.NoteChange(target, stamp, false)
 				result.DeletedCount++
@@ -134,7 +144,7 @@ func (c *applyContext) removeEntry(target *tileindex.Record, isOverwritten bool)
 	c.updateLiveTotals(&target.Entry, -1)
 	c.noteRemovedEntry(&target.Entry, isOverwritten)
 	if manifest, _ := tile.SplitManifest(target.Entry.Info.Attributes); manifest != nil {
-		c.applied.RemovedManifests = append(c.applied.RemovedManifests, tile.RemovedManifest{Key: target.Key, Manifest: manifest})
+		c.applied.RemovedManifests = append(c.applied.RemovedManifests, tile.RemovedManifest{Key: target.Key.GetTileKey(), Manifest: manifest})
 	}
 }
 

@@ -55,6 +55,11 @@ func listSampleOperations() []Operation {
 			Time: 1, MigratedCount: 2, Forgotten: []tile.RoutingKey{key.GetLocality()},
 			Steps: []tileindex.PartitionStep{{Action: tileindex.ShrinkPartition, Locality: key.GetLocality(), Start: key, Count: 3}},
 		}},
+		&WriteOperation{
+			Bucket: "bucket", HasOrigin: true, Versioning: &Versioning{ID: tileindex.NewVersionID(0, 2, 9), Holders: []string{tileindex.NewVersionID(0, 2, 8, 0)}},
+			Mutations: []protocol.Mutation{{Kind: protocol.MutationPut, Key: "slide/1/0_0", IsBackdated: true, Info: tile.Info{Size: 9000, ModifiedAt: 1}}},
+		},
+		&RemoveVersionsOperation{Keys: []tile.RoutingKey{tile.NewVersionKey(key, tileindex.NewVersionID(0, 2, 8, 0))}, Time: 5},
 		&PrefixDeleteOperation{Key: tile.NewCatalogKey("bucket", "slide/")},
 		&LoseOperation{Tiles: RelocateOperation{Moves: []Move{{Key: key, Source: tileindex.Location{PayloadIndex: 4}}}}},
 	}

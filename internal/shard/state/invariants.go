@@ -27,8 +27,10 @@ func (c *applyContext) checkInvariants() {
 			c.failInvariant("payload %d of %d bytes has %d live bytes in %d tiles", changed.Ref.Index, changed.Ref.Size, changed.LiveBytes, changed.LiveCount)
 		}
 	}
+	// Until a split has copied both records of a delete or a restore, the child may count that content twice.
+	isImporting := c.rangeState.Load().Phase == PhaseImporting
 	for _, changed := range c.changedSegments {
-		if changed.LiveBytes < 0 || changed.LiveBytes > changed.Layout.TileBytes {
+		if changed.LiveBytes < 0 || changed.LiveBytes > changed.Layout.TileBytes && !isImporting {
 			c.failInvariant("segment %v of %d tile bytes has %d live bytes", changed.Layout.ID, changed.Layout.TileBytes, changed.LiveBytes)
 		}
 	}

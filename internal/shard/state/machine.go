@@ -35,6 +35,7 @@ type Totals struct {
 	// MinMapVersion is the latest map version with which a bucket was fenced.
 	MinMapVersion uint64
 	Indexed       IndexTotals
+	Versions      VersionTotals
 
 	// The fields below are not stored.
 	AppliedIndex uint64
@@ -53,7 +54,15 @@ func (t *Totals) append(buffer []byte) []byte {
 	for _, counter := range [...]int64{t.LogicalWritten, t.LogicalSealed, t.TileCount, t.LiveBytes} {
 		buffer = wire.AppendUvarint(buffer, counter)
 	}
-	return t.Indexed.append(wire.AppendUvarint(t.results.append(t.Ledger.Append(buffer)), t.MinMapVersion))
+	buffer = wire.AppendUvarint(t.results.append(t.Ledger.Append(buffer)), t.MinMapVersion)
+	// The remaining fields need feature level 3, and are zero before it.
+	if t.Indexed != (IndexTotals{}) || t.Versions.Count > 0 {
+		buffer = t.Indexed.append(buffer)
+	}
+	if t.Versions.Count > 0 {
+		buffer = t.Versions.append(buffer)
+	}
+	return buffer
 }
 
 func (t *Totals) read(reader *wire.Reader) {
@@ -72,6 +81,9 @@ func (t *Totals) read(reader *wire.Reader) {
 	}
 	if reader.Len() > 0 {
 		t.Indexed = readIndexTotals(reader)
+	}
+	if reader.Len() > 0 {
+		t.Versions = readVersionTotals(reader)
 	}
 }
 

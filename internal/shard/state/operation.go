@@ -70,6 +70,8 @@ type WriteOperation struct {
 	SliceEnd []byte
 	// DeletedBlocks has the last keys of blocks of one slide, all of whose tiles are deleted. It needs feature level 3.
 	DeletedBlocks []tile.RoutingKey
+	// Versioning is nil unless the bucket has an undelete period. DeletedBlocks is then empty.
+	Versioning *Versioning
 	// IsDetached means that nothing refers to the request's body once the write is submitted.
 	IsDetached bool
 
@@ -117,6 +119,9 @@ func (o *WriteOperation) GetPlacement(index int) Placement {
 func (o *WriteOperation) Append(buffer []byte) []byte {
 	if len(o.DeletedBlocks) > 0 {
 		buffer = codec.AppendRoutingKeys(append(buffer, slideDeleteKind), o.DeletedBlocks)
+	}
+	if o.Versioning != nil {
+		buffer = o.Versioning.append(buffer)
 	}
 	kind := byte(writeKind)
 	switch {

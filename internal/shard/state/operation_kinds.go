@@ -45,6 +45,8 @@ const (
 	slideDeleteKind      = 104
 	inheritHistoryKind   = 82
 	feedKind             = 95
+	versionedWriteKind   = 110
+	removeVersionsKind   = 111
 )
 
 // ReadOperation reads what Operation.Append wrote.
@@ -66,6 +68,10 @@ func ReadOperation(reader *wire.Reader) Operation {
 		return &ExpireHistoryOperation{Before: int64(reader.Uvarint()), Time: int64(reader.Uvarint())}
 	case slideDeleteKind:
 		return readSlideDeleteOperation(reader)
+	case versionedWriteKind:
+		return readVersionedWrite(reader)
+	case removeVersionsKind:
+		return readRemoveVersionsOperation(reader)
 	case relocateKind:
 		return readRelocateOperation(reader)
 	case replaceChunksKind:

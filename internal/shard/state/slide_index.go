@@ -19,11 +19,7 @@ type IndexTotals struct {
 	TileCount, BlockCount, Bytes int64
 }
 
-// append appends nothing for a shard without a block.
 func (t IndexTotals) append(buffer []byte) []byte {
-	if t == (IndexTotals{}) {
-		return buffer
-	}
 	return wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(buffer, t.TileCount), t.BlockCount), t.Bytes)
 }
 

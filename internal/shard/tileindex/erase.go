@@ -10,11 +10,12 @@ import (
 	"stripeseal/internal/storage/kv"
 )
 
-// GetErasePattern returns the pattern of the entries, catalog records and blocks in shard id that keys selects. keys
+// GetErasePattern returns the pattern of the entries, catalog records, blocks and versions in shard id that keys selects. keys
 // is from tile.NewRoutingPrefixSet.
 func GetErasePattern(id clustermap.ShardID, keys tile.PrefixSet) *kv.KeyPattern {
 	groupLength := codec.RecordKeyPrefixLength + len(tile.NewRoutingKey("", "").GetHashPrefix())
 	blocks := &kv.KeyPattern{Span: getBlockSpan(id), GroupLength: groupLength, Prefixes: keys}
+	blocks.Following = &kv.KeyPattern{Span: getVersionSpan(id, AllKeys), GroupLength: groupLength, Prefixes: keys.ToVersionPrefixes()}
 	// Any block of the locality in which a prefix ends may have selected keys.
 	for _, prefix := range keys {
 		bucket, key := (tile.NewRoutingKey("", "").GetHashPrefix() + tile.RoutingKey(prefix)).Split()

@@ -15,6 +15,7 @@ type ExportedRecord struct {
 	// Entry is the value of a tile, and Generation that of a catalog record.
 	Entry      Entry
 	Generation codec.CatalogGeneration
+	Version    Version
 }
 
 // Export is a slice of a shard's index.
@@ -53,7 +54,7 @@ func (x Index) Export(keys []tile.RoutingKey, limits ExportLimits) (exported Exp
 			if len(exported.Records) > 0 && (size > limits.Bytes || len(segments) > limits.SegmentCount) {
 				return
 			}
-			record := ExportedRecord{Key: key, Exists: read.Exists, Entry: read.Entry, Generation: read.Generation}
+			record := ExportedRecord{Key: key, Exists: read.Exists, Entry: read.Entry, Generation: read.Generation, Version: read.Version}
 			exported.Records = append(exported.Records, record)
 		}
 	})
@@ -99,6 +100,9 @@ func (e *Export) Append(buffer []byte) []byte {
 		} else if record.Exists {
 			buffer = record.Entry.Info.Append(record.Entry.Location.Append(buffer))
 		}
+		if record.Exists && record.Key.IsVersion() {
+			buffer = record.Version.append(buffer)
+		}
 	}
 	return buffer
 }
@@ -123,6 +127,9 @@ func ReadExport(reader *wire.Reader, isVersioned bool) Export {
 			record.Generation = codec.CatalogGeneration(protocol.ReadFence(reader))
 		} else if record.Exists {
 			record.Entry = Entry{Location: ReadLocation(reader), Info: tile.ReadInfo(reader)}
+		}
+		if record.Exists && record.Key.IsVersion() {
+			record.Version = readVersion(reader)
 		}
 		return record
 	})}

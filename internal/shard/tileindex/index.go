@@ -21,6 +21,8 @@ type Reader struct {
 	err      error
 	keys     tile.Range
 	blocks   blockCursor
+	// versions is nil until a version is read.
+	versions kv.Iterator
 	// hasRecord means that iterator is at a record. The reader is there too, unless isInBlock.
 	hasRecord, isInBlock bool
 	ignoresIndexedTiles  bool
@@ -62,7 +64,12 @@ func newReader(id clustermap.ShardID, iterator kv.Iterator, keys tile.Range) *Re
 }
 
 // close leaves the iterator of newReader open.
-func (r *Reader) close() error { return errors.Join(r.err, r.blocks.close()) }
+func (r *Reader) close() error {
+	if r.versions != nil {
+		r.err = errors.Join(r.err, r.versions.Close())
+	}
+	return errors.Join(r.err, r.blocks.close())
+}
 
 func (r *Reader) setRange(keys tile.Range) {
 	r.keys = keys
@@ -170,12 +177,14 @@ func (x Index) IsolateLocalities(localities []tile.RoutingKey, isLarge bool) {
 
 // getIndexSpan returns the span of a shard's index records in keys.
 func getIndexSpan(id clustermap.ShardID, keys tile.Range) kv.Span {
-	span := kv.Span{
-		Start: append(codec.GetRecordKey(id, codec.IndexRecordKind), keys.Start...),
-		End:   codec.GetRecordKey(id, codec.IndexRecordKind+1),
-	}
-	if keys.End != "" {
-		span.End = append(codec.GetRecordKey(id, codec.IndexRecordKind), keys.End...)
+	return getKindSpan(id, codec.IndexRecordKind, keys.Start, keys.End)
+}
+
+// getKindSpan returns the span of a shard's records of kind from start up to end, which is unbounded if it is empty.
+func getKindSpan(id clustermap.ShardID, kind byte, start, end tile.RoutingKey) kv.Span {
+	span := kv.Span{Start: append(codec.GetRecordKey(id, kind), start...), End: codec.GetRecordKey(id, kind+1)}
+	if end != "" {
+		span.End = append(codec.GetRecordKey(id, kind), end...)
 	}
 	return span
 }

@@ -21,6 +21,8 @@ type Record struct {
 	// Entry is the value of a tile, and generation that of a catalog record.
 	Entry      Entry
 	Generation codec.CatalogGeneration
+	// Version is zero unless Key is a version key.
+	Version Version
 
 	// counted is the record as the SlideTable has seen it so far.
 	counted TileTotals
@@ -33,6 +35,9 @@ func searchRecords(records []Record, key tile.RoutingKey) int {
 
 // ReadRecord looks up key.
 func ReadRecord(index *Reader, key tile.RoutingKey) Record {
+	if key.IsVersion() {
+		return index.readVersion(key)
+	}
 	loaded := Record{Key: key}
 	if value, isFound := index.findValue(key); isFound {
 		if err := loaded.decodeValue(value); err != nil {
@@ -49,6 +54,9 @@ func (r *Record) appendValue(buffer []byte) []byte {
 	if r.Key.IsCatalog() {
 		return r.Generation.Append(append(buffer, codec.RecordVersion1))
 	}
+	if r.IsVersion() {
+		buffer = r.Version.append(append(buffer, codec.RecordVersion1))
+	}
 	return r.Entry.append(buffer)
 }
 
@@ -59,6 +67,15 @@ func (r *Record) decodeValue(value []byte) (err error) {
 		return codec.DecodeVersioned("catalog record", codec.RecordVersion1, value, func(reader *wire.Reader) {
 			r.Generation = codec.CatalogGeneration(protocol.ReadFence(reader))
 		})
+	}
+	if r.Key.IsVersion() {
+		err = codec.DecodeRecord(codec.VersionRecordKind, value, func(reader *wire.Reader) {
+			r.Version = readVersion(reader)
+			value = reader.Rest()
+		})
+		if err != nil {
+			return err
+		}
 	}
 	r.Entry, err = decodeEntry(value)
 	return err

@@ -57,7 +57,7 @@ type TileTotals struct {
 
 // getTotals returns the totals of the one tile that r may have.
 func (r *Record) getTotals() TileTotals {
-	if !r.Exists {
+	if !r.Exists || r.IsVersion() {
 		return TileTotals{}
 	}
 	info := &r.Entry.Info
@@ -204,7 +204,7 @@ func (s *Slide) listPartitions(keys tile.Range) []Partition {
 // and records of uploads.
 func IsSlideKey(key tile.RoutingKey) bool {
 	bucket, _ := key.Split()
-	return !key.IsCatalog() && bucket != tile.AuditBucket && !tile.IsInternalBucket(bucket)
+	return !key.IsCatalog() && !key.IsVersion() && bucket != tile.AuditBucket && !tile.IsInternalBucket(bucket)
 }
 
 // isCompletionMarker takes the locality of key.

@@ -133,7 +133,7 @@ func (u *Update) ImportSlides(exported *Export, isEmpty bool) {
 // ImportRecord gives target the state of exported. That is not a change of its slide.
 func (u *Update) ImportRecord(target *Record, exported *ExportedRecord) {
 	target.Entry, target.Generation, target.Exists = exported.Entry, exported.Generation, exported.Exists
-	target.IsChanged = true
+	target.Version, target.IsChanged = exported.Version, true
 	u.NoteChange(target, Stamp{}, false)
 }
 

@@ -15,8 +15,10 @@ type StoredRecord struct {
 	Value []byte
 }
 
-// IsEntry reports whether the record is a tile's entry or a catalog record.
-func (s StoredRecord) IsEntry() bool { return s.Key[0] == codec.IndexRecordKind }
+// IsEntry reports whether the record is a tile's entry, a version or a catalog record.
+func (s StoredRecord) IsEntry() bool {
+	return s.Key[0] == codec.IndexRecordKind || s.Key[0] == codec.VersionRecordKind
+}
 
 // Decode requires IsEntry.
 func (s StoredRecord) Decode() (Record, error) {
@@ -41,7 +43,7 @@ func (s StoredRecord) Relocate(locate func(entry *Entry) Location) ([]byte, erro
 // DescribesDeadTile reports whether the record has the key or the attributes of a tile that matches, and that
 // current lacks. It is also true for a malformed record. It requires IsEntry.
 func (s StoredRecord) DescribesDeadTile(current *Reader, matches func(tile.RoutingKey) bool) bool {
-	if !matches(tile.RoutingKey(s.Key[1:])) {
+	if !matches(tile.RoutingKey(s.Key[1:]).GetTileKey()) {
 		return false
 	}
 	stored, err := s.Decode()

@@ -126,7 +126,7 @@ func (u *Update) writeRecords(batch kv.Batch) {
 		if !stored.IsChanged && !stored.IsRelocated {
 			continue
 		}
-		key = append(key[:codec.RecordKeyPrefixLength], stored.Key...)
+		key = append(append(key[:codec.RecordKeyPrefixLength-1], getRecordKind(stored.Key)), stored.Key...)
 		if stored.Exists && !stored.Entry.IsIndexed() {
 			value = stored.appendValue(value[:0])
 			batch.Set(key, value)

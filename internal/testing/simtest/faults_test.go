@@ -129,6 +129,7 @@ func (r *trial) runRound(faults []fault, callers []*caller) {
 		injected := choose(r.random, n.faults...)
 		r.logEvent("%s, target %s", injected.name, target.Address)
 		r.coverage["injected a fault"]++
+		r.mayMisdateChanges = r.mayMisdateChanges || isMisdatingFault(injected)
 		injected.inject(n, target)
 	}
 	r.Sleep(r.drawDuration(maxFaultDuration))

@@ -44,6 +44,7 @@ var expectedEvents = []string{
 	"checked survivable failures: 1", "checked survivable failures: 2", "checked a drained node", "checked an approval of check-stop",
 	"swapped two addresses", "cancelled a drain after a split", "demoted a node: slow",
 	"wrote chunks for index", "copied blocks of a slide index", "deleting blocks of a slide index", "moved the pages of a listing table",
+	"restored a tile", "restore deleted a tile", "finished a job: version expiry",
 	"abandoned signed write", "resent write", "ticketed write", directoryDeleteAPI,
 	expiredCursorEvent, spanningCompletionEvent,
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
@@ -118,6 +119,10 @@ func runSeed(t *testing.T, seed uint64) *trial {
 		load.startS3Callers()
 		scanner := load.startScanner()
 		feed := load.startFeedWorkload(seed)
+		var restores *restoreWorkload
+		if options.Settings.Level == clustermap.LatestLevel && seed%2 == 0 {
+			restores = load.startRestores(time.Second)
+		}
 		load.startRefusalCheck()
 		load.startRedundancyCheck()
 		if options.Settings.Level < clustermap.LatestLevel {
@@ -131,6 +136,9 @@ func runSeed(t *testing.T, seed uint64) *trial {
 		r.Sleep(max(maxMessageDelay, r.lastDeliveryAt-r.World.Now()))
 		feed.verifyFeed()
 		scanner.verifyCompletions()
+		if restores != nil {
+			restores.verifyRestores()
+		}
 		if seed%4 == 1 {
 			r.verifyCheckpoints()
 		}

@@ -95,7 +95,7 @@ func (r *trial) isStagingBlocked() bool {
 	return usableCount < minStripeWidth && isFull
 }
 
-// verifyPurge searches the disks of the running machines for the start of each dead value.
+// verifyPurge requires that a purge erases each dead value.
 func (r *trial) verifyPurge() {
 	r.T.Helper()
 	result, err := r.observer.purgePrefix(background, "")
@@ -104,19 +104,25 @@ func (r *trial) verifyPurge() {
 	for _, found := range r.observer.client.GetBatch(background, simcluster.Bucket, r.keys) {
 		delete(deadValues, history.ConvertMD5(found.Info.MD5))
 	}
+	r.requireErased(deadValues, result.PendingNodes)
+}
+
+// requireErased searches the disks of the running machines, except pendingNodes, for the start of each dead value.
+func (r *trial) requireErased(deadValues map[history.Value]contentStart, pendingNodes []int) {
+	r.T.Helper()
 	patterns := map[contentStart]history.Value{}
 	for value, start := range deadValues {
 		patterns[start] = value
 	}
 	for _, machine := range r.Machines {
-		if !machine.IsRunning() || slices.Contains(result.PendingNodes, int(machine.Node.Identity.NodeID)) {
+		if !machine.IsRunning() || slices.Contains(pendingNodes, int(machine.Node.Identity.NodeID)) {
 			continue
 		}
 		for diskIndex, disk := range machine.GetDisks() {
 			for location, block := range disk.IterateBlocks() {
 				if value, isFound := findPattern(block, patterns); isFound {
-					put := r.operations[slices.IndexFunc(r.operations, func(operation history.Operation) bool { return operation.Value == value })]
-					r.Fatalf("after a purge, disk %d of %s has a dead tile at %v: %v", diskIndex, machine.Address, location, put)
+					put := slices.DeleteFunc(slices.Clone(r.operations), func(operation history.Operation) bool { return operation.Value != value })
+					r.Fatalf("after a purge, disk %d of %s has a dead tile at %v: %v", diskIndex, machine.Address, location, put[:min(len(put), 1)])
 				}
 			}
 		}

@@ -27,6 +27,9 @@ const (
 
 	MethodReadChanges    = 210 | Public // ReadChangesRequest -> ReadChangesResponse
 	MethodDescribeSlides = 211 | Public // DescribeSlidesRequest -> DescribeSlidesResponse
+	MethodRestore        = 212 | Public // RestoreRequest -> RestoreResponse
+	MethodListRetained   = 213 | Public // SelectionSlice -> RetainedResponse
+	MethodFindManifest   = 214 | Public // ManifestRequest -> ManifestResponse
 )
 
 // Calls of clients about the cluster map: 16 to 31. They are JSON. Any node forwards them to the control group.

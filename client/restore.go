@@ -1,0 +1,177 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
+)
+
+// Selection is the keys of a whole name, such as a slide, or with IsPartial all keys that start with Prefix. The zero
+// value is the whole bucket.
+type Selection = tile.Selection
+
+// RestoreCounts is the keys that a restore has given their past tile, has deleted because they had none, and has left
+// as they are because the present tile is protected or the past one is lost.
+type RestoreCounts = protocol.RestoreCounts
+
+// RestoreChange is a key, and what a restore would do with it: "restore", "delete", "denied" or "lost".
+type RestoreChange = protocol.RestoreChange
+
+// RetainedSlide sums up the deleted and overwritten tiles of a slide or another directory that can be restored.
+type RetainedSlide = protocol.RetainedSlide
+
+// Restore returns the selected keys to their state at asOf, which must be within the bucket's undelete period. It needs
+// the verb admin, and a leader in every shard. It is not atomic: after an error, at least the counted keys have changed,
+// and it can be called again. A restore to a time before the call undoes it. A legal hold, a retention or a lost tile
+// is no error, so check DeniedCount and LostCount.
+func (c *Client) Restore(ctx context.Context, bucket string, selection Selection, asOf time.Time) (RestoreCounts, error) {
+	run := &restoreRun{client: c, arguments: protocol.RestoreArguments{AsOf: asOf.UnixMilli(), DefersMarkers: true}}
+	err := c.visitSelection(ctx, bucket, selection, run.restoreSlice)
+	// The put of a marker completes its slide, so it follows all other keys.
+	if run.arguments.DefersMarkers = false; err == nil {
+		err = c.runRequests(len(run.markers), func(index int) error {
+			keys := tile.GetKeyRange(tile.NewRoutingKey(bucket, run.markers[index]))
+			return c.visitSlice(ctx, newSelectionSlice(bucket, selection, keys), run.restoreSlice)
+		})
+	}
+	if changedCount := run.counts.RestoredCount + run.counts.DeletedCount; err != nil && changedCount > 0 {
+		err = newPartialError(ctx, fmt.Sprintf("the restore stopped after %d tiles", changedCount), err)
+	}
+	return run.counts, err
+}
+
+// PlanRestore calls visit, one call at a time, for each key that differs from its state at asOf. It changes nothing.
+func (c *Client) PlanRestore(ctx context.Context, bucket string, selection Selection, asOf time.Time, visit func(RestoreChange)) (RestoreCounts, error) {
+	run := &restoreRun{client: c, arguments: protocol.RestoreArguments{AsOf: asOf.UnixMilli(), IsDryRun: true}, visit: visit}
+	err := c.visitSelection(ctx, bucket, selection, run.restoreSlice)
+	return run.counts, err
+}
+
+// restoreRun is the requests of one Restore or PlanRestore.
+type restoreRun struct {
+	client    *Client
+	arguments protocol.RestoreArguments
+
+	mutex   sync.Mutex
+	visit   func(RestoreChange)
+	counts  RestoreCounts
+	markers []string
+}
+
+func (r *restoreRun) restoreSlice(ctx context.Context, shard clustermap.ShardID, slice protocol.SelectionSlice) (tile.RoutingKey, error) {
+	request := protocol.RestoreRequest{RestoreArguments: r.arguments}
+	request.Slice = slice
+	write := router.Write{Shard: shard, Method: rpc.MethodRestore, Bucket: slice.Bucket, Timeout: r.client.timeout}
+	write.Encode = func(id protocol.RequestID, fence protocol.Fence) [][]byte {
+		request.ID, request.Fence = id, fence
+		return request.Encode()
+	}
+	var response protocol.RestoreResponse
+	if err := r.client.writeShard(ctx, write, &response); err != nil {
+		return "", err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.counts.Add(response.Counts)
+	r.markers = append(r.markers, response.DeferredMarkers...)
+	for _, change := range response.Changes {
+		r.visit(change)
+	}
+	return response.Next, nil
+}
+
+// ListRetained returns the directories that have selected tiles which can be restored, in order. It needs the verb
+// admin, and a leader in every shard.
+func (c *Client) ListRetained(ctx context.Context, bucket string, selection Selection) ([]RetainedSlide, error) {
+	var mutex sync.Mutex
+	slides := map[string]RetainedSlide{}
+	err := c.visitSelection(ctx, bucket, selection, func(ctx context.Context, shard clustermap.ShardID, slice protocol.SelectionSlice) (tile.RoutingKey, error) {
+		var response protocol.RetainedResponse
+		if err := c.callShard(ctx, shard, rpc.MethodListRetained, slice.Encode(), &response); err != nil {
+			return "", err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, slide := range response.Slides {
+			if known, isKnown := slides[slide.Directory]; isKnown {
+				slide.Add(known)
+			}
+			slides[slide.Directory] = slide
+		}
+		return response.Next, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.SortedFunc(maps.Values(slides), func(a, b RetainedSlide) int { return cmp.Compare(a.Directory, b.Directory) }), nil
+}
+
+// sliceVisitor sends slice to shard, and returns the start of its rest, or "".
+type sliceVisitor func(ctx context.Context, shard clustermap.ShardID, slice protocol.SelectionSlice) (next tile.RoutingKey, err error)
+
+func newSelectionSlice(bucket string, selection Selection, keys tile.Range) protocol.SelectionSlice {
+	return protocol.SelectionSlice{Bucket: bucket, Prefix: selection.Prefix, IsPartial: selection.IsPartial, Start: keys.Start, End: keys.End}
+}
+
+// visitSelection passes the range of each shard to visitSlice, in parallel.
+func (c *Client) visitSelection(ctx context.Context, bucket string, selection Selection, visit sliceVisitor) error {
+	if err := validatePrefix(bucket, selection.Prefix); err != nil {
+		return err
+	}
+	clusterMap, err := c.getMapWithBucket(ctx, bucket)
+	if err == nil && !clusterMap.HasLevel(clustermap.Level3) {
+		clusterMap, err = c.refreshMap(ctx)
+	}
+	if err != nil {
+		return err
+	} else if err := clusterMap.RequireLevel(clustermap.Level3, "an undelete period"); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return c.runRequests(len(clusterMap.Shards), func(index int) error {
+		return c.visitSlice(ctx, newSelectionSlice(bucket, selection, clusterMap.Shards[index].Range), visit)
+	})
+}
+
+// visitSlice calls visit until it has covered slice, which may have split.
+func (c *Client) visitSlice(ctx context.Context, slice protocol.SelectionSlice, visit sliceVisitor) error {
+	for {
+		var next tile.RoutingKey
+		err := c.runWithMap(ctx, slice.Bucket, func(clusterMap *clustermap.Map) (err error) {
+			next, err = visit(ctx, clusterMap.FindShard(slice.Start).ID, slice)
+			return err
+		})
+		if slice.Start = next; err != nil || next == "" {
+			return err
+		}
+	}
+}
+
+// hasUndeletePeriod reports whether bucket has one in the client's map. If that is outdated, leaders still refuse to
+// delete the pieces of a retained object.
+func (c *Client) hasUndeletePeriod(bucket string) bool {
+	return c.maps.GetMap().Buckets[bucket].Policy.UndeletePeriod > 0
+}
+
+// findRetainedObject is findObject for the live tile and the retained ones together.
+func (c *Client) findRetainedObject(ctx context.Context, upload uploadRef) (*manifest, error) {
+	request := protocol.ManifestRequest{Bucket: upload.bucket, Key: upload.key, UploadID: upload.id}
+	var response protocol.ManifestResponse
+	err := c.runWithMap(ctx, upload.bucket, func(clusterMap *clustermap.Map) error {
+		shard := clusterMap.FindShard(tile.NewRoutingKey(upload.bucket, upload.key)).ID
+		return c.callShard(ctx, shard, rpc.MethodFindManifest, request.Encode(), &response)
+	})
+	if err != nil || len(response.Manifest) == 0 {
+		return nil, err
+	}
+	return decodeManifest(response.Manifest)
+}

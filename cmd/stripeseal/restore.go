@@ -1,0 +1,104 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/bytesize"
+)
+
+// restoreTimeLayout is RFC 3339 with the milliseconds by which changes are dated.
+const restoreTimeLayout = "2006-01-02T15:04:05.000Z07:00"
+
+type restoreCommand struct {
+	prefixFlags
+	AsOf        time.Time `name:"as-of" xor:"mode" required:"" placeholder:"TIME" help:"The time whose state is restored, in RFC 3339, such as 2031-05-04T09:30:00Z. Keys that had no tile then are deleted."`
+	IsList      bool      `name:"list" xor:"mode" required:"" help:"List the slides that have deleted or overwritten tiles to restore."`
+	IsDryRun    bool      `name:"dry-run" help:"Print the keys that would change, and change nothing."`
+	IsConfirmed bool      `name:"yes" help:"Do not ask before --all restores the whole bucket."`
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	c.IsAll = c.IsAll || c.IsList && c.Prefix == ""
+	connection, err := c.dialForPrefix(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	bucket, err := connection.GetBucket(ctx, c.Bucket)
+	switch {
+	case err != nil:
+		return fmt.Errorf("read the settings of the bucket %q: %w", c.Bucket, err)
+	case bucket.Policy.UndeletePeriod == 0:
+		return fmt.Errorf("the bucket %q has no undelete period; `bucket set --undelete-period` protects later changes", c.Bucket)
+	case c.IsList:
+		return c.printRetained(ctx, connection, bucket.Policy)
+	case c.IsDryRun:
+		return c.printPlan(ctx, connection)
+	}
+	if c.IsAll && !c.IsConfirmed {
+		if err := askConfirmation(ctx, fmt.Sprintf("--all undoes every change of the bucket %q after %s", c.Bucket, formatRestoreTime(c.AsOf)), c.Bucket); err != nil {
+			return err
+		}
+	}
+	counts, err := connection.Restore(ctx, c.Bucket, c.getSelection(), c.AsOf)
+	if err != nil {
+		return fmt.Errorf("restore the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
+	}
+	fmt.Printf("restored %d tiles and deleted %d with the prefix %q in the bucket %q, as of %s\n",
+		counts.RestoredCount, counts.DeletedCount, c.Prefix, c.Bucket, formatRestoreTime(c.AsOf))
+	if counts == (client.RestoreCounts{}) {
+		fmt.Println("note: no selected key differs from its state at that time; `restore --list` shows what was deleted, and when")
+	}
+	for _, rule := range bucket.Lifecycle {
+		if counts.RestoredCount > 0 && rule.IsEnabled && (strings.HasPrefix(rule.Prefix, c.Prefix) || strings.HasPrefix(c.Prefix, rule.Prefix)) {
+			fmt.Printf("note: restored tiles keep their modification times, so the lifecycle rule for the prefix %q may expire them again\n", rule.Prefix)
+		}
+	}
+	return checkRestoreCounts(counts)
+}
+
+func formatRestoreTime(value time.Time) string { return value.UTC().Format(restoreTimeLayout) }
+
+// checkRestoreCounts returns an error if some keys do not get their past state.
+func checkRestoreCounts(counts client.RestoreCounts) error {
+	if counts.DeniedCount+counts.LostCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("a legal hold or the retention protects the present tiles of %d keys, and the past tiles of %d keys are lost; --dry-run lists them",
+		counts.DeniedCount, counts.LostCount)
+}
+
+func (c *restoreCommand) printPlan(ctx context.Context, connection *client.Client) error {
+	output := bufio.NewWriter(os.Stdout)
+	counts, err := connection.PlanRestore(ctx, c.Bucket, c.getSelection(), c.AsOf, func(change client.RestoreChange) {
+		fmt.Fprintf(output, "%s %q\n", change.Action, change.Key)
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("plan the restore of the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err), output.Flush())
+	}
+	fmt.Fprintf(output, "dry run: would restore %d tiles and delete %d in the bucket %q\n", counts.RestoredCount, counts.DeletedCount, c.Bucket)
+	return errors.Join(output.Flush(), checkRestoreCounts(counts))
+}
+
+func (c *restoreCommand) printRetained(ctx context.Context, connection *client.Client, policy client.DeletionPolicy) error {
+	slides, err := connection.ListRetained(ctx, c.Bucket, c.getSelection())
+	if err != nil {
+		return fmt.Errorf("list the retained tiles of the bucket %q: %w", c.Bucket, err)
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "DIRECTORY\tTILES\tSIZE\tINTACT AS OF\tLAST CHANGE")
+	for _, slide := range slides {
+		fmt.Fprintf(table, "%q\t%d\t%v\t%s\t%s\n", slide.Directory, slide.TileCount, bytesize.Size(slide.Bytes),
+			formatRestoreTime(time.UnixMilli(slide.FirstChangeAt-1)), formatRestoreTime(time.UnixMilli(slide.LastChangeAt)))
+	}
+	fmt.Fprintf(table, "The bucket can be restored as of any time from %s on.\n", formatRestoreTime(policy.GetRestorableStart(time.Now())))
+	return table.Flush()
+}

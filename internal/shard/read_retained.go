@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"cmp"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/transport/protocol"
+)
+
+// listRetained serves rpc.MethodListRetained.
+func (l *leader) listRetained(sender caller, request *protocol.SelectionSlice) (codec.Encodable, error) {
+	const maxSlideCount = 1024
+	scan, err := newSelectionScan(sender, request)
+	if err != nil {
+		return nil, err
+	}
+	now, _ := l.term.Clock.Read()
+	restorableStart := sender.clusterMap.Buckets[request.Bucket].Policy.GetRestorableStart(now.LikelyTime).UnixMilli()
+	response := &protocol.RetainedResponse{}
+	addKey := func(reader *tileindex.Reader, key tile.RoutingKey) {
+		_, directory := key.GetLocality().Split()
+		for version := range reader.VisitVersions(tile.GetKeyRange(key)) {
+			if version.Version.Kind != tileindex.VersionTile || version.Version.ChangedAt <= restorableStart {
+				continue
+			}
+			added := protocol.RetainedSlide{
+				Directory: directory, TileCount: 1, Bytes: int64(version.Entry.Info.GetObjectSize()),
+				FirstChangeAt: version.Version.ChangedAt, LastChangeAt: version.Version.ChangedAt,
+			}
+			if last := len(response.Slides) - 1; last >= 0 && response.Slides[last].Directory == directory {
+				response.Slides[last].Add(added)
+			} else {
+				response.Slides = append(response.Slides, added)
+			}
+		}
+	}
+	err = l.term.ReadInRange(sender.keys, func() error {
+		return l.term.Index.Read(scan.keys, func(reader *tileindex.Reader) {
+			scan.visitKeys(reader.FindVersionedKey, func(key tile.RoutingKey) bool {
+				if len(response.Slides) == maxSlideCount {
+					return false
+				}
+				addKey(reader, key)
+				return true
+			})
+		})
+	})
+	response.Next = scan.getNext()
+	return response, err
+}
+
+// findManifest serves rpc.MethodFindManifest. One read covers the live tile and the versions, between which a restore
+// moves the manifest.
+func (l *leader) findManifest(sender caller, request *protocol.ManifestRequest) (codec.Encodable, error) {
+	key := tile.NewRoutingKey(request.Bucket, request.Key)
+	// Whoever may free the unused pieces of an upload needs the answer.
+	uploadKey := tile.NewUploadKey(request.Key, request.UploadID)
+	if err := cmp.Or(sender.checkRouting(request.Bucket, key), sender.authorize(clustermap.VerbList, request.Bucket+tile.PiecesSuffix, uploadKey)); err != nil {
+		return nil, err
+	}
+	response := &protocol.ManifestResponse{}
+	takeManifest := func(record *tileindex.Record) bool {
+		if manifest, _ := tile.SplitManifest(record.Entry.Info.Attributes); tile.GetUploadID(manifest) == request.UploadID {
+			response.Manifest = manifest
+		}
+		return response.Manifest != nil
+	}
+	return response, l.term.ReadInRange(sender.keys, func() error {
+		return l.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
+			if !takeManifest(new(tileindex.ReadRecord(reader, key))) {
+				reader.VisitVersions(tile.GetKeyRange(key))(func(version *tileindex.Record) bool { return !takeManifest(version) })
+			}
+		})
+	})
+}

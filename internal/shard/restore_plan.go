@@ -1,0 +1,190 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/transport/protocol"
+)
+
+const (
+	// selectionVisitCount bounds the keys and versions that one request examines.
+	selectionVisitCount = 1 << 15
+	// maxDeferredMarkerCount bounds the markers of one response, which the result log keeps.
+	maxDeferredMarkerCount = 32
+)
+
+// selectionScan finds the keys of a protocol.SelectionSlice in one shard. It needs no catalog, which lacks the
+// localities that have only versions.
+type selectionScan struct {
+	bucket    string
+	selection tile.Selection
+	// keys is the part of the slice that the response covers. A limit lowers its end.
+	keys     tile.Range
+	sliceEnd tile.RoutingKey
+}
+
+// newSelectionScan checks that sender is an administrator of all selected keys.
+func newSelectionScan(sender caller, slice *protocol.SelectionSlice) (*selectionScan, error) {
+	scan := &selectionScan{bucket: slice.Bucket, selection: slice.GetSelection(), sliceEnd: slice.End}
+	scan.keys = tile.Range{Start: slice.Start, End: slice.End}
+	if tile.IsInternalBucket(slice.Bucket) || len(slice.Prefix) > tile.MaxKeyLength || !scan.keys.Contains(slice.Start) {
+		return nil, protocol.NewError(protocol.StatusInvalid, "the bucket, the prefix or the range of the request is invalid")
+	}
+	keys, prefixes := scan.selection.Expand()
+	err := sender.checkRouting(slice.Bucket, slice.Start)
+	for _, key := range keys {
+		err = cmp.Or(err, sender.authorize(clustermap.VerbAdmin, slice.Bucket, key))
+	}
+	for _, prefix := range prefixes {
+		err = cmp.Or(err, sender.checkPrefixAccess(clustermap.VerbAdmin, slice.Bucket, prefix, slice.Start))
+	}
+	if sender.keys.End != "" {
+		scan.limitEnd(sender.keys.End)
+	}
+	return scan, err
+}
+
+func (s *selectionScan) limitEnd(end tile.RoutingKey) {
+	if s.keys.End == "" || end < s.keys.End {
+		s.keys.End = end
+	}
+}
+
+// getNext returns the start of the rest of the slice, or "".
+func (s *selectionScan) getNext() tile.RoutingKey {
+	if s.keys.End == s.sliceEnd {
+		return ""
+	}
+	return s.keys.End
+}
+
+// visitKeys calls visit for the selected ones of the keys that findKey gives, and ends the scan before the first one
+// at which visit returns false. findKey returns the first key in its argument.
+func (s *selectionScan) visitKeys(findKey func(tile.Range) (tile.RoutingKey, bool), visit func(tile.RoutingKey) bool) {
+	for rest, visitCount := s.keys, 0; rest.Contains(rest.Start); visitCount++ {
+		key, isFound := findKey(rest)
+		if !isFound {
+			return
+		}
+		isSelected, next := s.selection.MatchRoutingKey(s.bucket, key)
+		if visitCount == selectionVisitCount || isSelected && !visit(key) {
+			s.limitEnd(key)
+			return
+		}
+		if isSelected {
+			next = tile.GetKeyRange(key).End
+		} else if next == "" {
+			return
+		}
+		rest.Start = next
+	}
+}
+
+// newLiveKeyFinder returns the findKey of visitKeys for the index of reader, which it leaves at the result.
+func newLiveKeyFinder(reader *tileindex.Reader) func(tile.Range) (tile.RoutingKey, bool) {
+	var last tile.RoutingKey
+	return func(keys tile.Range) (tile.RoutingKey, bool) {
+		isFound := false
+		if last != "" && keys.Start == tile.GetKeyRange(last).End {
+			isFound = reader.Next()
+		} else {
+			isFound = reader.Seek(keys.Start)
+		}
+		if isFound {
+			last = reader.GetKey()
+		}
+		return last, isFound && keys.Contains(last)
+	}
+}
+
+// restorePlan is what one request of a restore changes.
+type restorePlan struct {
+	*selectionScan
+	asOf int64
+	// maxKeyCount bounds the keys that may have changed after asOf.
+	maxKeyCount int
+	steps       []restoreStep
+}
+
+// restoreStep is a key that may have changed after asOf.
+type restoreStep struct {
+	live tileindex.Record
+	past tileindex.PastState
+}
+
+// listCandidates returns the sorted keys that have a version or a tile from after asOf.
+func (p *restorePlan) listCandidates(index tileindex.Index) (candidates []tile.RoutingKey, err error) {
+	collectKeys := func(findKey func(tile.Range) (tile.RoutingKey, bool), isChanged func(tile.RoutingKey) bool) {
+		count := 0
+		p.visitKeys(findKey, func(key tile.RoutingKey) bool {
+			if count < p.maxKeyCount && isChanged(key) {
+				candidates, count = append(candidates, key), count+1
+				return true
+			}
+			return count < p.maxKeyCount
+		})
+	}
+	err = index.Read(p.keys, func(reader *tileindex.Reader) {
+		collectKeys(reader.FindVersionedKey, func(key tile.RoutingKey) bool {
+			for version := range reader.VisitVersions(tile.GetKeyRange(key)) {
+				if version.Version.ChangedAt > p.asOf {
+					return true
+				}
+			}
+			return false
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The narrower bounds keep this reader from stepping over all deleted entries of a slide.
+	err = index.Read(p.keys, func(reader *tileindex.Reader) {
+		collectKeys(newLiveKeyFinder(reader), func(tile.RoutingKey) bool { return reader.GetEntry().Info.ModifiedAt > p.asOf })
+	})
+	slices.Sort(candidates)
+	if candidates = slices.Compact(candidates); len(candidates) > p.maxKeyCount {
+		p.limitEnd(candidates[p.maxKeyCount])
+	}
+	return slices.DeleteFunc(candidates, func(key tile.RoutingKey) bool { return !p.keys.Contains(key) }), err
+}
+
+// planRestore sets the steps of plan. The sequencer refuses them if one of their keys changes after the request's fence.
+func (w restorer) planRestore(sender caller, plan *restorePlan) error {
+	candidates, err := plan.listCandidates(w.term.Index)
+	if err != nil || len(candidates) == 0 {
+		return err
+	}
+	records, err := w.jobs.Details.ReadRecords(candidates)
+	if err == nil {
+		err = w.ignoreLostDetails(records, w.jobs.Details.Complete(records, sender.getDetailsAccess()))
+	}
+	if err != nil {
+		return err
+	}
+	return w.term.Index.Read(plan.keys, func(reader *tileindex.Reader) {
+		for index := range records {
+			plan.steps = append(plan.steps, restoreStep{records[index], reader.ResolveState(&records[index], plan.asOf)})
+		}
+	})
+}
+
+// getAction returns "" if the key has its past state. It does not compare contents, whose digests a client can forge.
+func (s *restoreStep) getAction() protocol.RestoreAction {
+	live, past := &s.live.Entry.Info, &s.past.Info
+	switch {
+	case !s.past.Exists && s.live.Exists:
+		return protocol.RestoreDelete
+	case !s.past.Exists:
+		return ""
+	case s.past.IsLost:
+		return protocol.RestoreLost
+	case s.past.Holder == "" && live.ModifiedAt == past.ModifiedAt && bytes.Equal(live.Attributes, past.Attributes):
+		return ""
+	}
+	return protocol.RestorePut
+}

@@ -1,0 +1,179 @@
+package tileindex
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/storage/kv"
+)
+
+// In a bucket with an undelete period, a change of a key leaves a version: the state that the change has ended. It is
+// a Record under a tile.NewVersionKey, which only ReadRecord and the methods of this file return.
+// See docs/internals/undelete.md.
+
+// VersionKind is zero for a record that is no version.
+type VersionKind uint8
+
+// The kinds of version.
+const (
+	// VersionTile is a retained tile. Its Entry is that of a live tile.
+	VersionTile VersionKind = iota + 1
+	// VersionAlias is a tile whose content a later state of its key has. Its Entry has only ModifiedAt and Attributes.
+	VersionAlias
+	// VersionAbsent precedes a tile whose ModifiedAt is not the time of its creation.
+	VersionAbsent
+)
+
+// Version is what a version has beside its Entry.
+type Version struct {
+	Kind VersionKind
+	// ChangedAt is the likely time of the change, and LatestAt an upper bound, from which the undelete period counts.
+	// They are in Unix milliseconds, and differ only if clocks disagree.
+	ChangedAt, LatestAt int64
+	// IsNextPostdated means that the change has left a tile whose ModifiedAt is after ChangedAt, up to LatestAt.
+	IsNextPostdated bool
+	// ContentAfter is set for a VersionAlias. It is the ID of the change after which the live tile had the content.
+	ContentAfter string
+}
+
+// NewVersionID returns an ID that sorts like its sequence of numbers.
+func NewVersionID(numbers ...uint64) string {
+	var buffer [8]byte
+	id := make([]byte, 0, 32)
+	for _, number := range numbers {
+		size := (bits.Len64(number) + 7) / 8
+		binary.BigEndian.PutUint64(buffer[:], number)
+		id = append(append(id, byte(size)), buffer[len(buffer)-size:]...)
+	}
+	return string(id)
+}
+
+func (v Version) append(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, byte(v.Kind)), v.ChangedAt), v.LatestAt-v.ChangedAt)
+	return wire.AppendBytes(wire.AppendBool(buffer, v.IsNextPostdated), v.ContentAfter)
+}
+
+func readVersion(reader *wire.Reader) Version {
+	version := Version{Kind: VersionKind(reader.Int(int(VersionAbsent))), ChangedAt: int64(reader.Uvarint())}
+	version.LatestAt = version.ChangedAt + int64(reader.Uvarint())
+	version.IsNextPostdated, version.ContentAfter = reader.Bool(), reader.Text()
+	if version.Kind == 0 {
+		reader.Fail()
+	}
+	return version
+}
+
+// IsVersion reports whether the record is a version. It is valid only if the record exists.
+func (r *Record) IsVersion() bool { return r.Version.Kind != 0 }
+
+// getRecordKind returns the kind under which the record of key is stored.
+func getRecordKind(key tile.RoutingKey) byte {
+	if key.IsVersion() {
+		return codec.VersionRecordKind
+	}
+	return codec.IndexRecordKind
+}
+
+// getVersionSpan returns the span of the versions of the tiles in keys.
+func getVersionSpan(id clustermap.ShardID, keys tile.Range) kv.Span {
+	return getKindSpan(id, codec.VersionRecordKind, tile.GetVersionBound(keys.Start), tile.GetVersionBound(keys.End))
+}
+
+// scanVersions yields the versions of span.
+func (r *Reader) scanVersions(span kv.Span, yield func(*Record) bool) {
+	if r.versions == nil {
+		r.versions = r.iterator.Clone(span)
+	} else {
+		r.versions.SetSpan(span)
+	}
+	for isValid := r.versions.SeekGE(span.Start); isValid && r.err == nil; isValid = r.versions.Next() {
+		record := Record{Key: tile.RoutingKey(r.versions.Key()[codec.RecordKeyPrefixLength:])}
+		if r.err = record.decodeValue(r.versions.Value()); r.err != nil || !yield(&record) {
+			return
+		}
+	}
+}
+
+// VisitVersions yields the versions of the tiles in keys, which is not empty. Those of one tile are in the order of
+// their changes. The loop's body must read no other version.
+func (r *Reader) VisitVersions(keys tile.Range) iter.Seq[*Record] {
+	return func(yield func(*Record) bool) { r.scanVersions(getVersionSpan(r.id, keys), yield) }
+}
+
+// VisitVersionsFrom is VisitVersions without those below the version key start, which is of a tile in keys.
+func (r *Reader) VisitVersionsFrom(start tile.RoutingKey, keys tile.Range) iter.Seq[*Record] {
+	span := getKindSpan(r.id, codec.VersionRecordKind, start, tile.GetVersionBound(keys.End))
+	return func(yield func(*Record) bool) { r.scanVersions(span, yield) }
+}
+
+// FindVersionedKey returns the first key of a tile in keys that has a version.
+func (r *Reader) FindVersionedKey(keys tile.Range) (key tile.RoutingKey, isFound bool) {
+	if keys.Contains(keys.Start) {
+		for version := range r.VisitVersions(keys) {
+			return version.Key.GetTileKey(), true
+		}
+	}
+	return "", false
+}
+
+func (r *Reader) readVersion(key tile.RoutingKey) Record {
+	for version := range r.VisitVersionsFrom(key, tile.GetKeyRange(key.GetTileKey())) {
+		if version.Key == key {
+			return *version
+		}
+		break
+	}
+	return Record{Key: key}
+}
+
+// PastState is the state that a key had at some time.
+type PastState struct {
+	// Exists is false if the key had no tile. Info is then zero.
+	Exists bool
+	Info   tile.Info
+	// Holder is the key of the version that has the content. It is empty if the live tile has it.
+	Holder tile.RoutingKey
+	// IsLost means that no record has the content.
+	IsLost bool
+}
+
+// ResolveState returns the state of the key of live at the Unix milliseconds asOf. Each change after asOf must have
+// left its version. If live is indexed, the result lacks the details that it takes from live.
+func (r *Reader) ResolveState(live *Record, asOf int64) PastState {
+	// previous is the last change through asOf, and first the state that has followed it.
+	var previous Version
+	first, holder, contentAfter := live, live, ""
+	for version := range r.VisitVersions(tile.GetKeyRange(live.Key)) {
+		if version.Version.ChangedAt <= asOf {
+			previous, first, holder, contentAfter = version.Version, live, live, ""
+			continue
+		}
+		if first == live {
+			first = version
+		}
+		if _, id := version.Key.SplitVersion(); holder == live && id > contentAfter {
+			if contentAfter = version.Version.ContentAfter; version.Version.Kind != VersionAlias {
+				holder = version
+			}
+		}
+	}
+	// Only the put of a new key leaves no version, and ModifiedAt is then its time.
+	modifiedAt := first.Entry.Info.ModifiedAt
+	isCreatedLater := modifiedAt > asOf && (!previous.IsNextPostdated || modifiedAt > previous.LatestAt)
+	if !first.Exists || first.Version.Kind == VersionAbsent || isCreatedLater {
+		return PastState{}
+	}
+	past := PastState{Exists: true, Info: holder.Entry.Info}
+	past.Info.ModifiedAt, past.Info.Attributes = modifiedAt, first.Entry.Info.Attributes
+	past.IsLost = holder != first && (!holder.Exists || holder.Version.Kind == VersionAbsent) ||
+		holder != live && holder.Entry.IsLost()
+	if holder != live {
+		past.Holder = holder.Key
+	}
+	return past
+}

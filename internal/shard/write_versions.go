@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/details"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/transport/protocol"
+)
+
+// This file prepares the writes to a bucket with an undelete period.
+
+// keepsVersions reports whether a write to bucket leaves versions. A retained large object keeps its pieces live.
+func keepsVersions(holds *clustermap.LegalHolds, bucket string) bool {
+	return holds.GetPolicy(bucket).UndeletePeriod > 0 && !tile.IsInternalBucket(bucket) && bucket != tile.AuditBucket
+}
+
+// prepareWrite sets the IsInsert and the Versioning of write. The caller releases pins after the commit.
+func (w *tileWriter) prepareWrite(write *state.WriteOperation, precondition *sequencer.WritePrecondition, pins *writePins) error {
+	if !keepsVersions(precondition.LegalHolds, write.Bucket) {
+		w.checkInsert(write, precondition)
+		return nil
+	}
+	if write.Versioning == nil {
+		write.Versioning = &state.Versioning{}
+	}
+	// The sequencer accepts a write only if its fence is above those of all earlier writes of its keys.
+	fence := precondition.Fence
+	write.Versioning.ID = tileindex.NewVersionID(w.term.State.GetRangeState().Depth, fence.Term, fence.Index)
+	pins.release = w.jobs.Details.PinKeys(precondition.Keys)
+	if w.checkInsert(write, precondition); write.IsInsert || !w.jobs.Details.HasIndexedTiles() {
+		return nil
+	}
+	var keys []tile.RoutingKey
+	for index, key := range precondition.Keys {
+		if write.Mutations[index].Condition != protocol.ConditionAbsent {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	_, err := leadership.RunWhileLeading(w.term, func() (struct{}, error) {
+		records, err := w.jobs.Details.Expand(keys, caller{clusterMap: w.term.Maps.GetMap()}.getDetailsAccess())
+		return struct{}{}, w.ignoreLostDetails(records, err)
+	})
+	return err
+}
+
+// ignoreLostDetails returns err, unless it says only that the details of some records are lost permanently. Such
+// tiles must stay replaceable.
+func (w *tileWriter) ignoreLostDetails(records []tileindex.Record, err error) error {
+	if errors.Is(err, details.ErrUnreadable) && !slices.ContainsFunc(records, func(record tileindex.Record) bool {
+		return record.Exists && record.Entry.IsIndexed() && !w.jobs.SlideIndexer.AreDetailsLost(&record.Entry)
+	}) {
+		return nil
+	}
+	return err
+}

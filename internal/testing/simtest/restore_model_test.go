@@ -1,0 +1,356 @@
+package simtest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clock"
+	"stripeseal/internal/testing/faulttest/history"
+)
+
+const (
+	undeleteBucket   = "undelete"
+	restoreSeedCount = 8
+	// snapshotMargin separates a snapshot from the changes around it, whose leaders may have wrong clocks.
+	snapshotMargin = clock.Tolerance + 100*time.Millisecond
+	// maxHistoryBytes bounds what one slideHistory writes.
+	maxHistoryBytes = 3 << 20
+)
+
+// modelTile is what a key must have. modifiedAt is zero until a listing has shown it.
+type modelTile struct {
+	content    []byte
+	note       string
+	modifiedAt time.Time
+}
+
+type slideSnapshot struct {
+	takenAt time.Time
+	tiles   map[string]modelTile
+}
+
+// slideHistory is the model of the keys of one name, which only one client changes. That repeats each call until it
+// succeeds, so the state is always known.
+type slideHistory struct {
+	*trial
+	sender    *caller
+	name      string
+	period    time.Duration
+	tiles     map[string]modelTile
+	snapshots []slideSnapshot
+	// contentStarts has all written contents, which the purge of the main bucket does not erase.
+	contentStarts map[history.Value]contentStart
+	writtenBytes  int
+	isPurged      bool
+}
+
+// restoreWorkload changes and restores slides of a bucket with an undelete period.
+type restoreWorkload struct {
+	*workload
+	histories []*slideHistory
+}
+
+func (r *trial) setUndeletePeriod(period time.Duration) {
+	r.T.Helper()
+	r.waitUntil(func() error {
+		return r.observer.client.SetBucketSettings(background, undeleteBucket, client.BucketSettings{UndeletePeriod: &period})
+	})
+}
+
+func (r *trial) newSlideHistory(sender *caller, name string, period time.Duration) *slideHistory {
+	return &slideHistory{trial: r, sender: sender, name: name, period: period, tiles: map[string]modelTile{}, contentStarts: map[history.Value]contentStart{}}
+}
+
+// startRestores needs feature level 3.
+func (w *workload) startRestores(maxPause time.Duration) *restoreWorkload {
+	restores, period := &restoreWorkload{workload: w}, choose(w.random, 5*time.Second, 15*time.Second, time.Hour)
+	w.Require(w.observer.client.CreateBucket(background, undeleteBucket))
+	w.setUndeletePeriod(period)
+	w.Sleep(snapshotMargin)
+	// The first name starts the second, which it does not select.
+	for index, name := range []string{"case-1", "case-10"} {
+		added := w.newSlideHistory(w.callers[index], name, period)
+		restores.histories = append(restores.histories, added)
+		w.startLoop(added.sender, maxPause, func(ctx context.Context, _ *caller) { added.runStep(ctx) })
+	}
+	return restores
+}
+
+// repeatCall calls call until it succeeds. ctx may cancel the first attempt.
+func (h *slideHistory) repeatCall(ctx context.Context, call func(context.Context) error) {
+	for deadline := h.World.Now() + 10*convergenceTimeout; ; ctx = background {
+		err := call(ctx)
+		if err == nil {
+			return
+		} else if errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDenied) || h.World.Now() > deadline {
+			h.Fatalf("a call for %s returned %v", h.name, err)
+		}
+		sched.Sleep(h.sender.process, 200*time.Millisecond)
+	}
+}
+
+func (h *slideHistory) drawKeys() []string {
+	candidates := []string{h.name + ".dzi", h.name + "/labels/0", h.name + "_files/_SUCCESS", h.name + "_files/9/\x00"}
+	for index := range 40 {
+		candidates = append(candidates, fmt.Sprintf("%s_files/%d/%d_0", h.name, index%3, index))
+	}
+	h.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+	return candidates[:choose(h.random, 1, 3, 12, len(candidates))]
+}
+
+func newNote(note string) client.Attributes {
+	return client.Attributes{Metadata: map[string]string{"note": note}}
+}
+
+func (h *slideHistory) putTiles(ctx context.Context) {
+	var tiles []client.Tile
+	isBackdated := h.drawBool(0.2)
+	for _, key := range h.drawKeys() {
+		added, note := h.newTile(key, choose(h.random, 0, 300, 6000, 6000, 9000)), fmt.Sprint(h.random.IntN(100))
+		if added.Attributes = newNote(note); isBackdated {
+			added.ModifiedAt = time.UnixMilli(1 + h.random.Int64N(1e9))
+		}
+		tiles, h.tiles[key] = append(tiles, added), modelTile{added.Data, note, added.ModifiedAt}
+		if h.writtenBytes += len(added.Data); len(added.Data) > 0 {
+			value := history.ConvertMD5(*added.MD5)
+			h.contentStarts[value] = h.trial.contentStarts[value]
+			delete(h.trial.contentStarts, value)
+		}
+	}
+	put := choose(h.random, h.sender.client.PutBatch, h.sender.client.Upload)
+	h.repeatCall(ctx, func(ctx context.Context) error { return findResultError(put(ctx, undeleteBucket, tiles)) })
+}
+
+func findResultError(results []client.Result) (err error) {
+	for _, result := range results {
+		err = cmp.Or(err, result.Err)
+	}
+	return err
+}
+
+func (h *slideHistory) putLargeObject(ctx context.Context) {
+	key, content := h.name+"/scan.tiff", h.newObjectContent(h.sender.client.GetMaxTileSize()+1)
+	h.tiles[key], h.writtenBytes = modelTile{content: content}, h.writtenBytes+len(content)
+	h.repeatCall(ctx, func(ctx context.Context) error {
+		return getError(h.sender.client.PutObject(ctx, undeleteBucket, newObject(key, content)))
+	})
+}
+
+func (h *slideHistory) setAttributes(ctx context.Context) {
+	key, note := choose(h.random, slices.Sorted(maps.Keys(h.tiles))...), fmt.Sprint("changed-", h.random.IntN(100))
+	h.tiles[key] = modelTile{content: h.tiles[key].content, note: note}
+	h.repeatCall(ctx, func(ctx context.Context) error {
+		return getError(h.sender.client.SetAttributes(ctx, undeleteBucket, key, newNote(note), client.Condition{}))
+	})
+}
+
+func (h *slideHistory) deleteKeys(ctx context.Context, keys []string) {
+	maps.DeleteFunc(h.tiles, func(key string, _ modelTile) bool { return slices.Contains(keys, key) })
+	h.repeatCall(ctx, func(ctx context.Context) error {
+		return findResultError(h.sender.client.DeleteBatch(ctx, undeleteBucket, keys))
+	})
+}
+
+func (h *slideHistory) deletePrefix(ctx context.Context, prefix string) {
+	maps.DeleteFunc(h.tiles, func(key string, _ modelTile) bool { return strings.HasPrefix(key, prefix) })
+	h.repeatCall(ctx, func(ctx context.Context) error {
+		return getError(h.sender.client.DeletePrefix(ctx, undeleteBucket, prefix, time.Time{}))
+	})
+}
+
+func (h *slideHistory) deleteAll() {
+	keys, prefixes := tile.Scope(h.name).Expand()
+	h.deleteKeys(background, keys)
+	for _, prefix := range prefixes {
+		h.deletePrefix(background, prefix)
+	}
+}
+
+func (h *slideHistory) runStep(ctx context.Context) {
+	switch draw := h.random.IntN(100); {
+	case h.isPurged:
+	case draw < 25 && h.writtenBytes < maxHistoryBytes:
+		h.putTiles(ctx)
+	case draw < 31 && h.writtenBytes < maxHistoryBytes:
+		h.putLargeObject(ctx)
+	case draw < 39 && len(h.tiles) > 0:
+		h.setAttributes(ctx)
+	case draw < 47:
+		h.deleteKeys(ctx, h.drawKeys())
+	case draw < 55:
+		h.deletePrefix(ctx, h.name+choose(h.random, "_files/", "_files/1/", "/"))
+	case draw < 56 && h.name == "case-1":
+		// A delayed request of the purge may erase later versions, so the history ends.
+		h.isPurged, h.snapshots = true, nil
+		h.repeatCall(ctx, func(ctx context.Context) error {
+			return getError(h.sender.client.PurgeName(ctx, undeleteBucket, h.name))
+		})
+		h.coverage["purged retained tiles"]++
+	case draw < 75 || len(h.snapshots) == 0:
+		h.takeSnapshot()
+	default:
+		h.restoreSnapshot(ctx, choose(h.random, h.snapshots...))
+	}
+}
+
+// takeSnapshot also compares the tiles with the model.
+func (h *slideHistory) takeSnapshot() {
+	h.verifyTiles()
+	sched.Sleep(h.sender.process, snapshotMargin)
+	h.snapshots = append(h.snapshots, slideSnapshot{h.Main.WallTime(), maps.Clone(h.tiles)})
+	sched.Sleep(h.sender.process, snapshotMargin)
+}
+
+func (h *slideHistory) restoreSnapshot(ctx context.Context, snapshot slideSnapshot) {
+	selection := choose(h.random, client.Selection{Prefix: h.name}, client.Selection{Prefix: h.name + "_files/1", IsPartial: true})
+	isExpired, attemptCount := false, 0
+	var counts client.RestoreCounts
+	h.repeatCall(ctx, func(ctx context.Context) (err error) {
+		attemptCount++
+		counts, err = h.sender.client.Restore(ctx, undeleteBucket, selection, snapshot.takenAt)
+		isOld := h.Main.WallTime().Sub(snapshot.takenAt) > h.period-snapshotMargin
+		if isExpired = errors.Is(err, client.ErrInvalid) && isOld; isExpired || h.mayMisdateChanges {
+			return nil
+		}
+		return err
+	})
+	if h.mayMisdateChanges {
+		h.deleteAll() // The model cannot tell which state the restore has chosen.
+		return
+	}
+	if isExpired {
+		h.snapshots = slices.DeleteFunc(h.snapshots, func(other slideSnapshot) bool { return !other.takenAt.After(snapshot.takenAt) })
+		if h.coverage["refused a restore after the period"]++; attemptCount > 1 {
+			h.deleteAll() // An earlier attempt may have restored some keys.
+		}
+		return
+	}
+	if counts.DeniedCount+counts.LostCount > 0 {
+		h.Fatalf("the restore of %+v as of %v has the counts %+v", selection, snapshot.takenAt, counts)
+	}
+	maps.DeleteFunc(h.tiles, func(key string, _ modelTile) bool { return selection.Contains(key) })
+	for key, restored := range snapshot.tiles {
+		if selection.Contains(key) {
+			h.tiles[key] = restored
+		}
+	}
+	h.logEvent("restored %+v as of %v: %+v", selection, snapshot.takenAt, counts)
+	h.coverage["restored a tile"] += counts.RestoredCount
+	h.coverage["restore deleted a tile"] += counts.DeletedCount
+	h.verifyTiles()
+}
+
+// verifyTiles compares the listing and the contents with the model, and adds the missing times to that.
+func (h *slideHistory) verifyTiles() {
+	var page client.ListPage
+	h.repeatCall(background, func(ctx context.Context) (err error) {
+		page, err = h.sender.client.List(ctx, undeleteBucket, client.ListOptions{Prefix: h.name, Limit: math.MaxInt32})
+		return err
+	})
+	var keys, smallKeys []string
+	for _, info := range page.Tiles {
+		if !tile.Scope(h.name).Contains(info.Key) {
+			continue
+		}
+		expected, exists := h.tiles[info.Key]
+		if expected.modifiedAt.IsZero() {
+			expected.modifiedAt = info.ModifiedAt
+		}
+		if !exists || info.Size != len(expected.content) || info.Attributes.Metadata["note"] != expected.note || !info.ModifiedAt.Equal(expected.modifiedAt) {
+			h.Fatalf("the listing has %+v, but the model has exists %v, %d bytes, note %q and time %v", info, exists, len(expected.content), expected.note, expected.modifiedAt)
+		}
+		if keys, h.tiles[info.Key] = append(keys, info.Key), expected; info.IsLarge() {
+			h.verifyLargeObject(info.Key)
+		} else {
+			smallKeys = append(smallKeys, info.Key)
+		}
+	}
+	if expected := slices.Sorted(maps.Keys(h.tiles)); !slices.Equal(keys, expected) {
+		h.Fatalf("the listing has the keys %q, expected %q", keys, expected)
+	}
+	h.repeatCall(background, func(ctx context.Context) error {
+		results := h.sender.client.GetBatch(ctx, undeleteBucket, smallKeys)
+		for index, result := range results {
+			if errors.Is(result.Err, client.ErrNotFound) || result.Err == nil && !bytes.Equal(result.Data, h.tiles[smallKeys[index]].content) {
+				h.Fatalf("the get of %q returned %v and another content than the model has", smallKeys[index], result.Err)
+			}
+		}
+		return findResultError(results)
+	})
+}
+
+func (h *slideHistory) verifyLargeObject(key string) {
+	h.repeatCall(background, func(ctx context.Context) error {
+		reader, _, err := h.sender.client.OpenObject(ctx, undeleteBucket, key)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		content, err := io.ReadAll(reader)
+		if errors.Is(err, client.ErrChanged) || err == nil && !bytes.Equal(content, h.tiles[key].content) {
+			h.Fatalf("the read of the large object %q returned %v and another content than the model has", key, err)
+		}
+		return err
+	})
+}
+
+// verifyRestores restores some snapshots, and then deletes the bucket, after which no retained byte may remain.
+func (w *restoreWorkload) verifyRestores() {
+	w.T.Helper()
+	w.WaitUntilHealthy()
+	for _, slide := range w.histories {
+		slide.sender = w.observer
+		slide.verifyTiles()
+		for count := 0; count < 3 && len(slide.snapshots) > 0; count++ {
+			slide.restoreSnapshot(background, choose(w.random, slide.snapshots...))
+		}
+		slide.deleteAll()
+	}
+	if w.drawBool(0.3) {
+		result, err := w.observer.client.Purge(background, undeleteBucket, "")
+		w.Require(err)
+		for _, slide := range w.histories {
+			w.requireErased(slide.contentStarts, result.PendingNodes)
+		}
+	}
+	w.setUndeletePeriod(0)
+	w.waitUntil(func() error { return w.observer.client.DeleteBucket(background, undeleteBucket) })
+}
+
+// isMisdatingFault reports whether a fault can make a leader date a change more than snapshotMargin off. Two wrong
+// clocks can be the majority of those that a leader reaches.
+func isMisdatingFault(candidate fault) bool {
+	return slices.Contains([]string{"clock jump", "wrong leader clock", "common clock step", "slewed clock"}, candidate.name)
+}
+
+// TestRestoresUnderRandomFaults restores more often than TestRandomFaults.
+func TestRestoresUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	runLatestLevelSeeds(t, restoreSeedCount, 7, func(r *trial, faults []fault) {
+		r.idleReader = &caller{trial: r, process: r.Main, client: r.Dial(r.Main, "reader:1")}
+		load := &workload{trial: r, callers: []*caller{r.newCaller("caller-1:1"), r.newCaller("caller-2:1")}}
+		restores := load.startRestores(200 * time.Millisecond)
+		r.Sleep(10 * time.Second)
+		r.runRound(slices.DeleteFunc(faults, isMisdatingFault), load.callers)
+		r.Sleep(10 * time.Second)
+		load.stopCallers()
+		r.Sleep(max(maxMessageDelay, r.lastDeliveryAt-r.World.Now()))
+		restores.verifyRestores()
+		r.verifyCluster()
+		r.T.Logf("%d restored tiles, %d splits, %d compactions, %d indexed slides", r.coverage["restored a tile"],
+			r.coverage["shard has split"], r.coverage["finished a job: compaction"], r.coverage["wrote chunks for index"])
+	})
+}
