@@ -15,6 +15,9 @@ Only the chosen options were built, so the others have no numbers.
 A wrong guess: that a head shows lost content. It does not, so `compare` also scans with locations (`FindLostTiles`).
 A second one: that such a scan shows every loss. A simulation with three wiped machines showed that it missed broken stripes, so a repeated upload completed an unreadable slide. `ScanRequest.ChecksStripes` fixes that.
 
+An independent check then found two overwrites of another specimen. The gateway cleans the names in an archive, so `plain//` compared other keys than it wrote; such prefixes are refused.
+And a comparison before an unconditional put let two scanners both succeed in 30 of 32 races; the puts are now create-only. A local marker also no longer skips the descriptor's check.
+
 **Result** (`test/measure/upload.sh`, throttled, RAM-backed): 25,107, 26,255 and 26,747 tiles a second, and 1.258x on all devices. With a killed gateway, 21,721.
 A stored slide of 50,000 tiles is verified in 1.3 s. Nothing was tuned.
 

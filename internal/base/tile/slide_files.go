@@ -32,11 +32,12 @@ func IsDescriptor(key string) bool {
 // Comparison says whether a key is stored with a given ETag.
 type Comparison string
 
-// The values of a Comparison. A key whose content is lost counts as absent.
+// The values of a Comparison. ComparisonLost is an equal ETag whose content is unreadable.
 const (
 	ComparisonAbsent    Comparison = "absent"
 	ComparisonEqual     Comparison = "equal"
 	ComparisonDifferent Comparison = "different"
+	ComparisonLost      Comparison = "lost"
 )
 
 // SlideSet has the directories of the slides that an upload completes.

@@ -40,6 +40,9 @@ func (r *request) getArchiveLimit() int64 {
 	return math.MaxInt64
 }
 
+// overwriteParameter makes a tar upload act as if its credential had the verb create in place of write.
+const overwriteParameter = "overwrite"
+
 // extraction is the state of one tar upload.
 type extraction struct {
 	request    *request
@@ -70,6 +73,12 @@ func (r *request) extractArchive() error {
 		if removeAWSChunked(r.Headers.Get(name)) != "" {
 			return newNotImplemented("the header %s on a tar upload", name)
 		}
+	}
+	if value, isPresent := r.Query.Lookup(overwriteParameter); isPresent {
+		if value != "false" {
+			return newBadRequest("InvalidArgument", "%s is %.40q, expected false", overwriteParameter, value)
+		}
+		r.connection.writeOptions.IsCreateOnly = true
 	}
 	attributes, err := r.parseAttributes()
 	if err != nil {

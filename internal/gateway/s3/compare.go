@@ -50,10 +50,12 @@ func (r *request) compareETags() error {
 		}
 		for index, result := range results {
 			comparison := tile.ComparisonDifferent
-			if digest, partCount, isValid := parseETag(pairs[2*len(comparisons)+1]); result.Err != nil || isLost[part[index]] {
+			if digest, partCount, isValid := parseETag(pairs[2*len(comparisons)+1]); result.Err != nil {
 				comparison = tile.ComparisonAbsent
 			} else if isValid && digest == result.Info.MD5 && partCount == result.Info.GetPartCount() {
-				comparison = tile.ComparisonEqual
+				if comparison = tile.ComparisonEqual; isLost[part[index]] {
+					comparison = tile.ComparisonLost
+				}
 			}
 			comparisons = append(comparisons, comparison)
 		}

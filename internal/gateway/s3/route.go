@@ -58,7 +58,7 @@ var operations = []operation{
 
 	{tileResource, http.MethodGet, "tagging", nil, clustermap.VerbRead, nil, (*request).getTagging},
 	{tileResource, http.MethodGet, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil},
-	{tileResource, http.MethodPut, extractParameter, []string{completeParameter}, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
+	{tileResource, http.MethodPut, extractParameter, []string{completeParameter, overwriteParameter}, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
 	{tileResource, http.MethodPut, "", ticketParameters, clustermap.VerbWrite, (*request).getPutLimit, (*request).putTile},
 	{tileResource, http.MethodHead, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil},
 	{tileResource, http.MethodDelete, "", ticketParameters, clustermap.VerbDelete, nil, (*request).deleteTile},
@@ -76,7 +76,7 @@ var operations = []operation{
 	{bucketResource, http.MethodPost, rangesParameter, nil, "", limitTo(maxRangesSize), (*request).listSlideRanges},
 	{bucketResource, http.MethodPost, fencePrefixParameter, nil, "", nil, (*request).fencePrefix},
 	{bucketResource, http.MethodPost, "delete", ticketParameters, "", limitTo(maxDeleteDocumentSize), (*request).deleteTiles},
-	{bucketResource, http.MethodPut, extractParameter, append([]string{completeParameter}, ticketParameters...), clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
+	{bucketResource, http.MethodPut, extractParameter, append([]string{completeParameter, overwriteParameter}, ticketParameters...), clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
 	{bucketResource, http.MethodPut, "lifecycle", nil, clustermap.VerbAdmin, limitTo(maxLifecycleDocumentSize), (*request).putLifecycle},
 	{bucketResource, http.MethodPut, "cors", nil, clustermap.VerbAdmin, limitTo(maxDocumentSize), (*request).putCORS},
 	{bucketResource, http.MethodPut, objectLockParameter, nil, clustermap.VerbAdmin, limitTo(maxDocumentSize), (*request).putObjectLock},

@@ -24,7 +24,7 @@ type Upload struct {
 	Watch       bool          `help:"Keep running, and upload each slide once its marker or its descriptor shows that it is finished."`
 	Marker      string        `default:"_SUCCESS" help:"The file that the scanner writes last into a slide. With a *, it is beside the slide, whose name replaces the *."`
 	Renamed     bool          `help:"With --watch: the scanner moves or renames each slide into place when it is finished."`
-	Sparse      bool          `help:"Accept slides that lack tiles which their descriptor implies. With --watch, it needs --renamed."`
+	Sparse      bool          `help:"Accept slides that lack their descriptor, or tiles which it implies. With --watch, it needs a marker or --renamed."`
 }
 
 // Run uploads the directory.

@@ -80,14 +80,18 @@ func (b *Bucket) CompareETags(ctx context.Context, pairs []string) (comparisons 
 }
 
 // ExtractArchive stores the members of a tar archive. It calls buildArchive for each attempt, and sends no empty result.
-func (b *Bucket) ExtractArchive(ctx context.Context, buildArchive func(isRetry bool) ([]byte, error)) error {
-	isRetry := false
+// Without overwrites, a key that has other content causes a denial.
+func (b *Bucket) ExtractArchive(ctx context.Context, overwrites bool, buildArchive func(isRetry bool) ([]byte, error)) error {
+	isRetry, query := false, "extract=tar"
+	if !overwrites {
+		query += "&overwrite=false"
+	}
 	_, err := sendRequest(ctx, b, func(target *endpoint) ([]byte, error) {
 		archive, err := buildArchive(isRetry)
 		if isRetry = true; err != nil || len(archive) == 0 {
 			return nil, err
 		}
-		return b.exchangeBodies(ctx, target, http.MethodPut, "extract=tar", archive)
+		return b.exchangeBodies(ctx, target, http.MethodPut, query, archive)
 	})
 	return err
 }
@@ -129,14 +133,23 @@ func (u *MultipartUpload) SendPart(ctx context.Context, index int, content, dige
 	return nil
 }
 
-// CompleteUpload makes the object of the parts that were sent.
-func (u *MultipartUpload) CompleteUpload(ctx context.Context) error {
+// CompleteUpload makes the object of the parts that were sent. Without overwrites, it leaves an existing object, which
+// may be that of an earlier attempt.
+func (u *MultipartUpload) CompleteUpload(ctx context.Context, overwrites bool) error {
+	var condition *string
+	if !overwrites {
+		condition = new("*")
+	}
 	slices.SortFunc(u.parts, func(a, b types.CompletedPart) int { return int(*a.PartNumber - *b.PartNumber) })
 	_, err := sendRequest(ctx, u.bucket, func(target *endpoint) (*s3.CompleteMultipartUploadOutput, error) {
 		return target.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
-			Bucket: &u.bucket.config.Bucket, Key: u.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts},
+			Bucket: &u.bucket.config.Bucket, Key: u.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts}, IfNoneMatch: condition,
 		})
 	})
+	if getStatusCode(err) == http.StatusPreconditionFailed {
+		u.AbortUpload(ctx)
+		return nil
+	}
 	return err
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -48,8 +47,9 @@ type BucketImport struct {
 type bucketImporter struct {
 	BucketImport
 	progress.Tracker
-	store  *client.Client
-	policy copyPolicy
+	store   *client.Client
+	policy  copyPolicy
+	markers *markerQueue[s3client.Entry]
 	// requests limits single reads, and objectMemory the copies of single objects.
 	requests, objectMemory *semaphore.Weighted
 	// getUnreadable calls listUnreadable once.
@@ -72,7 +72,7 @@ func ImportBucket(ctx context.Context, store *client.Client, job BucketImport, o
 	i := newBucketImporter(ctx, store, job, observer)
 	err := i.prepareImport(ctx)
 	if err == nil {
-		err = i.copyObjects(ctx, i.listSource)
+		err = i.copySlides(ctx, i.listSource)
 	}
 	if err == nil && job.Deletes {
 		err = i.deleteAbsentTiles(ctx)
@@ -88,8 +88,9 @@ func (j *BucketImport) validate() error {
 }
 
 func newBucketImporter(ctx context.Context, store *client.Client, job BucketImport, observer progress.Observer) *bucketImporter {
+	markers := newMarkerQueue[s3client.Entry]()
 	i := &bucketImporter{
-		BucketImport: job, Tracker: progress.Tracker{Observer: observer}, store: store,
+		BucketImport: job, Tracker: progress.Tracker{Observer: markers.recordFailures(observer)}, store: store, markers: markers,
 		requests: semaphore.NewWeighted(int64(job.RequestCount)), objectMemory: semaphore.NewWeighted(maxObjectMemory),
 	}
 	i.getUnreadable = sync.OnceValues(func() (map[string]*clustermap.LegalHold, error) { return i.listUnreadable(ctx) })
@@ -124,7 +125,7 @@ func (i *bucketImporter) loadPolicy(ctx context.Context) error {
 }
 
 // copyObjects does not rely on the order of the listing.
-func (i *bucketImporter) copyObjects(ctx context.Context, listObjects func(context.Context) iter.Seq2[[]s3client.Entry, error]) error {
+func (i *bucketImporter) copyObjects(ctx context.Context, listObjects objectLister) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	pages := make(chan []s3client.Entry, listAheadPageCount)
 	tasks.Go(func() error {

@@ -100,7 +100,7 @@ func (i *bucketImporter) copyChanges(ctx context.Context, absentKeys []string) e
 	}
 	previous := i.Summary
 	i.getUnreadable = getNoUnreadable
-	err := i.copyObjects(ctx, listObjects)
+	err := i.copySlides(ctx, listObjects)
 	i.Summary.CurrentCount, i.Summary.ExpiredCount = previous.CurrentCount, previous.ExpiredCount
 	i.Summary.FoundCount = i.Summary.GetFinishedCount()
 	return err

@@ -135,8 +135,8 @@ func (i *bucketImporter) listDestinationRanges(ctx context.Context, ranges []til
 	return page, nil
 }
 
-// listChangedObjects yields the source's objects in ranges, in no order. It passes the completion markers to addMarker instead.
-func (i *bucketImporter) listChangedObjects(ctx context.Context, ranges []tile.SlideRange, addMarker func(s3client.Entry)) iter.Seq2[[]s3client.Entry, error] {
+// listChangedObjects yields the source's objects in ranges, in no order.
+func (i *bucketImporter) listChangedObjects(ctx context.Context, ranges []tile.SlideRange) iter.Seq2[[]s3client.Entry, error] {
 	return func(yield func([]s3client.Entry, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -155,12 +155,9 @@ func (i *bucketImporter) listChangedObjects(ctx context.Context, ranges []tile.S
 		for tiles := range pages {
 			entries := make([]s3client.Entry, 0, len(tiles))
 			for _, listed := range tiles {
-				entry := s3client.Entry{Key: listed.Key, Size: listed.Size, ETag: formatETag(listed.MD5, listed.PartCount), ModifiedAt: time.UnixMilli(listed.ModifiedAt).UTC()}
-				if _, isMarker := getMarkedSlide(entry.Key); isMarker {
-					addMarker(entry)
-				} else {
-					entries = append(entries, entry)
-				}
+				entries = append(entries, s3client.Entry{
+					Key: listed.Key, Size: listed.Size, ETag: formatETag(listed.MD5, listed.PartCount), ModifiedAt: time.UnixMilli(listed.ModifiedAt).UTC(),
+				})
 			}
 			if len(entries) > 0 && !yield(entries, nil) {
 				return
@@ -170,12 +167,6 @@ func (i *bucketImporter) listChangedObjects(ctx context.Context, ranges []tile.S
 			yield(nil, err)
 		}
 	}
-}
-
-// getMarkedSlide returns the slide that a put of key completes.
-func getMarkedSlide(key string) (slide string, isMarker bool) {
-	slide, isMarker = strings.CutSuffix(key, tile.CompletionMarker)
-	return slide, isMarker && strings.HasSuffix(slide, "/")
 }
 
 // findAbsentKeys returns those of the destination's tiles, which are in ranges, that a listing of the source lacks.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -96,10 +95,7 @@ func (r *round) applyChanges(ctx context.Context, changes []client.Change, retri
 	for _, key := range retriedKeys {
 		changed.addKey(key)
 	}
-	if err := r.copyRanges(ctx, changed.ranges, func(marker s3client.Entry) {
-		slide, _ := getMarkedSlide(marker.Key)
-		r.markers[slide] = marker
-	}); err != nil {
+	if err := r.copyRanges(ctx, changed.ranges, func(slide string, marker s3client.Entry) { r.markers[slide] = marker }); err != nil {
 		return err
 	}
 	r.foundCount = r.importer.Summary.FoundCount + int64(len(r.markers))
@@ -121,10 +117,10 @@ func (r *round) applyChanges(ctx context.Context, changes []client.Change, retri
 
 func (f *follower) newRangeSet() *rangeSet { return &rangeSet{directory: f.SourceLocation.Prefix} }
 
-func (r *round) copyRanges(ctx context.Context, ranges []tile.SlideRange, addMarker func(s3client.Entry)) error {
-	return r.importer.copyObjects(ctx, func(ctx context.Context) iter.Seq2[[]s3client.Entry, error] {
-		return r.importer.listChangedObjects(ctx, slices.Clone(ranges), addMarker)
-	})
+func (r *round) copyRanges(ctx context.Context, ranges []tile.SlideRange, addMarker func(string, s3client.Entry)) error {
+	return r.importer.copyAllButMarkers(ctx, func(ctx context.Context) iter.Seq2[[]s3client.Entry, error] {
+		return r.importer.listChangedObjects(ctx, slices.Clone(ranges))
+	}, addMarker)
 }
 
 // deleteRanges deletes the tiles that both a listing and a read of the source lack.
@@ -173,33 +169,17 @@ func (r *round) completeSlides(ctx context.Context) error {
 		}
 	}
 	r.importer.getUnreadable = getNoUnreadable
-	if err := r.copyRanges(ctx, slices.Concat(own.ranges, related.ranges), func(s3client.Entry) {}); err != nil {
+	if err := r.copyRanges(ctx, slices.Concat(own.ranges, related.ranges), func(string, s3client.Entry) {}); err != nil {
 		return err
 	}
 	if err := r.deleteRanges(ctx, own.ranges); err != nil {
 		return err
 	}
 	r.importer.policy.rewritesEqual = true
-	slides := tile.SlideSet{}
 	for _, slide := range markers {
-		slides[slide] = true
+		r.importer.markers.markers[slide] = r.markers[slide]
 	}
-	for _, keys := range slides.ListMarkers() {
-		failedKeys, entries := slices.Sorted(maps.Keys(r.newFailures)), []s3client.Entry(nil)
-		for _, key := range keys {
-			if slide, _ := getMarkedSlide(key); hasFailedTile(failedKeys, slide) {
-				r.newFailures[key] = true
-			} else {
-				entries = append(entries, r.markers[slide])
-			}
-		}
-		if err := r.importer.copyObjects(ctx, func(context.Context) iter.Seq2[[]s3client.Entry, error] {
-			return func(yield func([]s3client.Entry, error) bool) { yield(entries, nil) }
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.importer.copyMarkers(ctx)
 }
 
 // selectMarkers returns the slides whose markers differ in the destination, and the completed ones whose equal marker is
@@ -246,17 +226,4 @@ func (r *round) addRelatedRanges(ctx context.Context, related *rangeSet, slide s
 	}
 }
 
-func getDescriptorKey(slide string) (key string, isDeepZoom bool) {
-	name, isDeepZoom := strings.CutSuffix(slide, tile.DeepZoomSuffix)
-	return name + tile.DeepZoomExtension, isDeepZoom
-}
-
 func isZarr(slide string) bool { return strings.Contains(strings.ToLower(slide), ".zarr/") }
-
-// hasFailedTile reports whether sortedKeys has a key under slide, or its descriptor.
-func hasFailedTile(sortedKeys []string, slide string) bool {
-	descriptor, isDeepZoom := getDescriptorKey(slide)
-	_, hasDescriptor := slices.BinarySearch(sortedKeys, descriptor)
-	index, _ := slices.BinarySearch(sortedKeys, slide)
-	return isDeepZoom && hasDescriptor || index < len(sortedKeys) && strings.HasPrefix(sortedKeys[index], slide)
-}

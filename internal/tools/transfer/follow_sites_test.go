@@ -96,14 +96,17 @@ func (f runningFollower) stop() error {
 	return f.wait()
 }
 
-func (p *sitePair) startFollower(configure func(*Follow)) runningFollower {
+func (p *sitePair) newJob() BucketImport {
 	source, err := s3client.NewBucket(s3client.Config{
 		Endpoints: []string{p.proxyURL}, Region: "any", Bucket: p.bucket, AccessKey: p.main.AccessKey, SecretKey: p.main.SecretKey, Timeout: 10 * time.Second,
 	})
 	requireNoError(p.t, err)
+	return BucketImport{Source: source, SourceLocation: Location{Bucket: p.bucket}, Destination: Location{Bucket: p.bucket}, RequestCount: 16, Deletes: true}
+}
+
+func (p *sitePair) startFollower(configure func(*Follow)) runningFollower {
 	job := Follow{
-		BucketImport: BucketImport{Source: source, SourceLocation: Location{Bucket: p.bucket}, Destination: Location{Bucket: p.bucket}, RequestCount: 16, Deletes: true},
-		Interval:     200 * time.Millisecond, Logger: slog.New(slog.NewTextHandler(p.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+		BucketImport: p.newJob(), Interval: 200 * time.Millisecond, Logger: slog.New(slog.NewTextHandler(p.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}
 	if configure != nil {
 		configure(&job)
@@ -111,7 +114,7 @@ func (p *sitePair) startFollower(configure func(*Follow)) runningFollower {
 	ctx, cancel := context.WithTimeout(p.t.Context(), 3*followTimeout)
 	result := make(chan error, 1)
 	go func() {
-		defer source.Close()
+		defer job.Source.Close()
 		result <- FollowBucket(ctx, p.backup.store, job)
 	}()
 	running := runningFollower{cancel, sync.OnceValue(func() error { return <-result })}

@@ -31,6 +31,7 @@ func TestFollow(t *testing.T) {
 var followTests = map[string]func(*sitePair){
 	"layouts": testFollowedLayouts, "prefix": testFollowedPrefix, "markers": testMarkerFollowsItsSlide, "emptied": testEmptiedSource,
 	"replaced": testReplacedSource, "held": testFailedTileStopsTheTime, "purged": testPurgedNames, "owners": testOneOwnerAndFailover,
+	"once": testPlainImportCompletesSlides,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -110,6 +111,17 @@ func testMarkerFollowsItsSlide(p *sitePair) {
 	if events, incomplete := p.listEvents(), p.getBackup().IncompleteSlides; events["a/S_files/"] != client.EventCompleted ||
 		events["Z.zarr/"] != client.EventCompleted || events["T_files/"] != client.EventChanged || slices.Contains(incomplete, "a/S_files/") {
 		p.t.Fatalf("the backup's slides are %q, and the incomplete ones %q", events, incomplete)
+	}
+}
+
+func testPlainImportCompletesSlides(p *sitePair) {
+	p.putTiles(p.main, strings.Repeat("x", 20_000), formatKeys("Z.zarr/c/%d", 2000)...)
+	p.putTiles(p.main, "", "Z.zarr/_SUCCESS")
+	job := p.newJob()
+	defer job.Source.Close()
+	_, err := ImportBucket(p.t.Context(), p.backup.store, job, recordFailures(map[string]string{}))
+	if event := p.listEvents()["Z.zarr/"]; err != nil || event != client.EventCompleted {
+		p.t.Fatalf("the import returned %v and left the slide %q, expected it completed", err, event)
 	}
 }
 

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -47,6 +48,7 @@ type importer struct {
 	buffers sync.Pool
 	// duplicates has, for the path of each file whose key has several, the path of another one.
 	duplicates map[string]string
+	markers    *markerQueue[sourceFile]
 	// slides, unless nil, collects the slides to complete, whose markers are then not copied.
 	slides tile.SlideSet
 }
@@ -66,16 +68,38 @@ func importDirectory(ctx context.Context, store Store, inputDirectory string, de
 	if err := ensureBucket(ctx, store, destination.Bucket); err != nil {
 		return progress.Summary{}, err
 	}
+	markers := newMarkerQueue[sourceFile]()
+	i := &importer{
+		Tracker: progress.Tracker{Observer: markers.recordFailures(observer)}, store: store, destination: destination,
+		duplicates: map[string]string{}, markers: markers, slides: slides,
+	}
+	err = i.runUploads(ctx, func(ctx context.Context) {
+		i.addEntries(ctx, inputDirectory, destination.getDirectory().Prefix, entries)
+	})
+	if err != nil {
+		return i.Summary, err
+	}
+	err = markers.flushMarkers(func(files []sourceFile) error {
+		return i.runUploads(ctx, func(ctx context.Context) {
+			for _, file := range files {
+				i.addFile(ctx, file)
+			}
+		})
+	}, func(file sourceFile) {
+		i.AddProgress(1, 0, 0)
+		i.AddFailure(file.path, errIncompleteSlide)
+	})
+	return i.Summary, err
+}
+
+// runUploads returns once the files that addFiles has added are stored.
+func (i *importer) runUploads(ctx context.Context, addFiles func(context.Context)) error {
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.SetLimit(batchConcurrency)
-	i := &importer{Tracker: progress.Tracker{Observer: observer}, store: store, destination: destination, uploads: uploads, duplicates: map[string]string{}, slides: slides}
-	i.batches.startBatch = func(batch []sourceFile, byteCount int) { i.startUpload(uploadContext, batch, byteCount) }
-	i.addEntries(uploadContext, inputDirectory, destination.getDirectory().Prefix, entries)
+	i.uploads, i.batches.startBatch = uploads, func(batch []sourceFile, byteCount int) { i.startUpload(uploadContext, batch, byteCount) }
+	addFiles(uploadContext)
 	i.batches.flush()
-	if err = uploads.Wait(); err == nil {
-		err = ctx.Err()
-	}
-	return i.Summary, err
+	return cmp.Or(uploads.Wait(), ctx.Err())
 }
 
 func (i *importer) addEntries(ctx context.Context, directory, prefix string, entries []fs.DirEntry) {
@@ -152,13 +176,21 @@ func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info 
 		}
 	}
 	file := sourceFile{path: entryPath, key: key, size: int(info.Size()), record: record}
+	if _, isMarker := getMarkedSlide(key); isMarker && info.Name() == tile.CompletionMarker {
+		i.markers.markers[strings.TrimSuffix(entryPath, tile.CompletionMarker)] = file
+	} else {
+		i.addFile(ctx, file)
+	}
+	return nil
+}
+
+func (i *importer) addFile(ctx context.Context, file sourceFile) {
 	if file.size > i.store.GetMaxTileSize() {
 		i.AddProgress(1, 0, 0)
 		i.uploads.Go(func() error { return i.uploadLargeFile(ctx, file) })
-		return nil
+	} else {
+		i.batches.addItem(file, file.key, file.size)
 	}
-	i.batches.addItem(file, key, file.size)
-	return nil
 }
 
 // startUpload blocks while batchConcurrency batches are in flight.

@@ -284,3 +284,32 @@ func TestMissingSourcesAreErrors(t *testing.T) {
 		t.Error("export of a prefix without tiles succeeded")
 	}
 }
+
+// orderedStore records the keys in the order of their uploads.
+type orderedStore struct {
+	*memoryStore
+	orderMutex sync.Mutex
+	uploads    [][]string
+}
+
+func (s *orderedStore) Upload(ctx context.Context, bucket string, tiles []client.Tile) []client.Result {
+	var keys []string
+	for _, each := range tiles {
+		keys = append(keys, each.Key)
+	}
+	s.orderMutex.Lock()
+	s.uploads = append(s.uploads, keys)
+	s.orderMutex.Unlock()
+	return s.memoryStore.Upload(ctx, bucket, tiles)
+}
+
+func TestImportWritesMarkersLastAndNotAfterAFailure(t *testing.T) {
+	directory := createTree(t, map[string]string{"Z.zarr/_SUCCESS": "", "Z.zarr/labels/_SUCCESS": "", "Z.zarr/labels/a": "a", "Z.zarr/zarr.json": "{}", "S_files/_SUCCESS": ""})
+	requireNoError(t, os.Symlink("missing", filepath.Join(directory, "S.dzi")))
+	store := &orderedStore{memoryStore: newMemoryStore(map[string]string{})}
+	summary, err := Import(t.Context(), store, directory, Location{Bucket: "slides"}, recordFailures(map[string]string{}))
+	const expected = "[[Z.zarr/labels/a Z.zarr/zarr.json] [Z.zarr/labels/_SUCCESS] [Z.zarr/_SUCCESS]]"
+	if err != nil || fmt.Sprint(store.uploads) != expected || summary.FailureCount != 2 {
+		t.Errorf("the uploads are %v, with %+v and %v; expected %s and two failures", store.uploads, summary, err, expected)
+	}
+}

@@ -1,8 +1,12 @@
 package upload
 
 import (
+	"bytes"
+	"encoding/json"
+	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,11 +58,8 @@ func (s *slide) checkMarker(pattern string) error {
 // checkFinished returns why a slide cannot be uploaded yet, or nil. It may set found.isWholeFile.
 func (c *Config) checkFinished(found *slide) error {
 	markerError := found.checkMarker(c.Marker)
-	if markerError == nil {
-		return nil
-	}
-	// Without Watches, the command itself states that the slides are finished.
-	isStated := !c.Watches || c.IsRenamed
+	// Without Watches, the command itself states that the slides are finished. A partial copy of a slide can have its marker.
+	isStated := !c.Watches || c.IsRenamed || markerError == nil
 	if isStated && c.IsSparse {
 		return nil
 	}
@@ -73,7 +74,7 @@ func (c *Config) checkFinished(found *slide) error {
 	case isStated && (err == nil || errors.Is(err, errNoDescriptor)):
 		return nil
 	case isStated:
-		return fmt.Errorf("%w; if the scanner omits blank tiles, pass --sparse", err)
+		return fmt.Errorf("%w; if the scanner omits blank tiles or the descriptor, pass --sparse", err)
 	case err == nil && slices.ContainsFunc(found.files, (*file).isLarge):
 		err = errors.New("the end of a file of 8 MiB or more cannot be recognized")
 	case err == nil && len(found.temporaryPaths) == 0:
@@ -102,11 +103,14 @@ func (i fileIndex) requireFile(key string) error {
 	return nil
 }
 
-// readDescriptor decodes a file in UTF-8, or in UTF-16 with a byte order mark. Its errors match errNoDescriptor.
+// readDescriptor decodes a file in UTF-8, or in UTF-16 with a byte order mark. Its errors match errNoDescriptor,
+// unless the file is missing or truncated.
 func (i fileIndex) readDescriptor(key string, unmarshal func([]byte, any) error, descriptor any) error {
 	const maxDescriptorSize = 16 << 20
 	found := i[key]
-	if found == nil || found.size > maxDescriptorSize {
+	if found == nil {
+		return fmt.Errorf("its descriptor %q is missing", key)
+	} else if found.size > maxDescriptorSize {
 		return errNoDescriptor
 	}
 	content := make([]byte, found.size, found.size+1)
@@ -117,7 +121,11 @@ func (i fileIndex) readDescriptor(key string, unmarshal func([]byte, any) error,
 	if err == nil {
 		err = unmarshal(content, descriptor)
 	}
-	if err != nil {
+	_, isBrokenXML := errors.AsType[*xml.SyntaxError](err)
+	brokenJSON, _ := errors.AsType[*json.SyntaxError](err)
+	if isBrokenXML || errors.Is(err, io.EOF) || brokenJSON != nil && int(brokenJSON.Offset) >= len(bytes.TrimRight(content, "\x00")) {
+		return fmt.Errorf("its descriptor %q is truncated or malformed: %w", key, err)
+	} else if err != nil {
 		return fmt.Errorf("%w: read %q: %w", errNoDescriptor, found.path, err)
 	}
 	return nil

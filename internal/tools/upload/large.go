@@ -63,7 +63,7 @@ func (u *uploader) sendLargeFile(ctx context.Context, large *file) error {
 		return err
 	}
 	if err = large.visitParts(ctx, upload.SendPart); err == nil {
-		err = upload.CompleteUpload(ctx)
+		err = upload.CompleteUpload(ctx, isLost(large))
 	}
 	if err != nil {
 		upload.AbortUpload(ctx)

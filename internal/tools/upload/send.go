@@ -43,6 +43,8 @@ func selectFiles(files []*file, isSelected func(*file) bool) []*file {
 
 func isAbsent(member *file) bool { return member.comparison == tile.ComparisonAbsent }
 
+func isLost(member *file) bool { return member.comparison == tile.ComparisonLost }
+
 type batchFunction func(context.Context, []*file) error
 
 // runBatches divides files into batches of about equal size. A large file is a batch of its own.
@@ -106,6 +108,7 @@ func (u *uploader) uploadGroup(ctx context.Context, slides []*slide) error {
 	}{
 		{isAny, u.compareFiles},
 		{func(member *file) bool { return !isAbsent(member) }, u.checkStoredFiles},
+		{isLost, u.sendFiles},
 		{func(member *file) bool { return isAbsent(member) && !tile.IsDescriptor(member.key) }, u.sendFiles},
 		{func(member *file) bool { return isAbsent(member) && tile.IsDescriptor(member.key) }, u.sendFiles},
 		{isAny, u.verifyFiles},
@@ -145,13 +148,21 @@ func (u *uploader) verifyFiles(ctx context.Context, batch []*file) error {
 		return err
 	}
 	for _, member := range batch {
-		if isAbsent(member) {
-			member.slide.setError(fmt.Errorf("%q was deleted during the upload", member.key))
-		} else if member.comparison != tile.ComparisonEqual {
-			member.slide.setError(fmt.Errorf("%q is stored with another ETag; upload to another prefix, or delete the stored slide first", member.key))
+		if isLost(member) {
+			member.slide.setError(fmt.Errorf("%q is unreadable in the cluster", member.key))
 		}
+		member.checkComparison()
 	}
 	return nil
+}
+
+// checkComparison follows a comparison of a file that was stored.
+func (f *file) checkComparison() {
+	if isAbsent(f) {
+		f.slide.setError(fmt.Errorf("%q was deleted during the upload", f.key))
+	} else if f.comparison != tile.ComparisonEqual && !isLost(f) {
+		f.slide.setError(fmt.Errorf("%q is stored with another ETag; upload to another prefix, or delete the stored slide first", f.key))
+	}
 }
 
 func (u *uploader) checkStoredFiles(ctx context.Context, batch []*file) error {
@@ -162,10 +173,15 @@ func (u *uploader) checkStoredFiles(ctx context.Context, batch []*file) error {
 			member.readContent()
 		}
 	})
-	err := u.verifyFiles(ctx, batch)
+	if err := u.compareFiles(ctx, batch); err != nil {
+		return err
+	}
+	for _, member := range batch {
+		member.checkComparison()
+	}
 	equal := selectFiles(batch, func(member *file) bool { return member.comparison == tile.ComparisonEqual })
 	u.AddSummary(progress.Summary{CurrentCount: int64(len(equal))})
-	return err
+	return nil
 }
 
 // readContent sets f.etag, or the error of the slide. A marker that the uploader adds has no path.
@@ -188,19 +204,29 @@ func (f *file) setError(err error) {
 	}
 }
 
-// sendFiles repeats only the files that a failed attempt has not stored. The verification finds any that differ.
+// sendFiles repeats only the files that a failed attempt has not stored. It overwrites only unreadable ones, so that of
+// two scanners that use one name, at most one succeeds. The verification finds any that differ.
 func (u *uploader) sendFiles(ctx context.Context, batch []*file) (err error) {
 	if batch[0].isLarge() {
 		err = u.sendLargeFile(ctx, batch[0])
 	} else {
-		err = u.bucket.ExtractArchive(ctx, func(isRetry bool) ([]byte, error) {
+		isNeeded := isAbsent
+		if isLost(batch[0]) {
+			isNeeded = isLost
+		}
+		err = u.bucket.ExtractArchive(ctx, isLost(batch[0]), func(isRetry bool) ([]byte, error) {
 			if isRetry {
 				if err := u.compareFiles(ctx, batch); err != nil {
 					return nil, err
 				}
 			}
-			return buildArchive(selectFiles(batch, isAbsent))
+			return buildArchive(selectFiles(batch, isNeeded))
 		})
+		if s3client.IsDenied(err) && u.compareFiles(ctx, batch) == nil {
+			for _, member := range selectFiles(batch, func(member *file) bool { return member.comparison == tile.ComparisonDifferent }) {
+				member.checkComparison()
+			}
+		}
 	}
 	var copied progress.Summary
 	for _, member := range selectFiles(batch, func(*file) bool { return err == nil }) {
@@ -265,7 +291,7 @@ func (u *uploader) completeSlides(ctx context.Context, slides []*slide) error {
 	}
 	for _, markers := range [][]*file{nested, outermost} {
 		err := u.runBatches(ctx, markers, func(ctx context.Context, batch []*file) error {
-			return u.bucket.ExtractArchive(ctx, func(bool) ([]byte, error) { return buildArchive(batch) })
+			return u.bucket.ExtractArchive(ctx, true, func(bool) ([]byte, error) { return buildArchive(batch) })
 		})
 		if err != nil {
 			return err

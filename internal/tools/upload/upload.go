@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/tools/progress"
 	"stripeseal/internal/tools/s3client"
 )
@@ -42,6 +44,12 @@ type uploader struct {
 
 // SendSlides creates the bucket if needed. A nil error does not imply that Summary.FailureCount is zero.
 func SendSlides(ctx context.Context, bucket *s3client.Bucket, config Config, observer progress.Observer) (progress.Summary, error) {
+	// A gateway cleans the names in an archive, which would then differ from the compared keys.
+	if name := strings.TrimSuffix(config.Prefix, "/"); config.Prefix != "" && (!fs.ValidPath(name) || name == ".") {
+		return progress.Summary{}, fmt.Errorf("the prefix %q has . or .. or an empty name between slashes", config.Prefix)
+	} else if strings.HasSuffix(name+"/", tile.DeepZoomSuffix) && !config.IsSparse {
+		return progress.Summary{}, fmt.Errorf("the prefix %q is a Deep Zoom slide; upload the directory that also has its descriptor, or pass --sparse", config.Prefix)
+	}
 	path, err := filepath.Abs(config.Directory)
 	if err == nil {
 		_, err = os.ReadDir(path)

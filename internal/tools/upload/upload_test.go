@@ -62,8 +62,15 @@ func TestUpload(t *testing.T) {
 	requireNoError(t, err)
 	// The proxy truncates the first archive, and drops the response to the second.
 	var archiveCount atomic.Int64
+	var racingKey atomic.Pointer[string]
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		forward := httputil.NewSingleHostReverseProxy(gateway)
+		if key := racingKey.Load(); key != nil && (request.URL.Query().Has("extract") || request.URL.Query().Has("uploads")) {
+			if _, err := store.Put(ctx, "slides", client.Tile{Key: *key, Data: []byte("other")}); err != nil {
+				t.Error(err)
+			}
+			racingKey.Store(nil)
+		}
 		if request.URL.Query().Has("extract") {
 			switch archiveCount.Add(1) {
 			case 1:
@@ -129,6 +136,22 @@ func TestUpload(t *testing.T) {
 	}
 	requireStored("site/", files)
 
+	// Another scanner stores a key between its comparison and its upload.
+	for prefix, content := range map[string]string{"small-race/": "DICM", "large-race/": files["S.svs"]} {
+		config := Config{Directory: t.TempDir(), Prefix: prefix, Marker: "_SUCCESS"}
+		writeFiles(t, config.Directory, map[string]string{"1.dcm": content})
+		racingKey.Store(new(prefix + "1.dcm"))
+		if summary := runUpload(ctx, config, logNotice); summary.FailureCount != 1 {
+			t.Errorf("the upload to %s has %+v, expected one failure", prefix, summary)
+		}
+		requireStored(prefix, map[string]string{"1.dcm": "other"})
+	}
+	for _, prefix := range []string{"site//", "./site", "other/../site", "site/S_files"} {
+		if _, err := SendSlides(ctx, bucket, Config{Directory: config.Directory, Prefix: prefix}, progress.Observer{}); err == nil {
+			t.Errorf("the prefix %q was accepted", prefix)
+		}
+	}
+
 	for index, lastTile := range []string{"", wholeJPEG[:8], wholeJPEG} {
 		config, files := Config{Directory: t.TempDir(), Prefix: fmt.Sprintf("watch-%d/", index), Marker: "_SUCCESS", Watches: true}, newDeepZoomFiles()
 		files["S_files/1/1_0.jpeg"] = lastTile
@@ -158,10 +181,80 @@ func TestWatchEvidence(t *testing.T) {
 		location, config := source{layout: layoutZarr, path: t.TempDir(), name: "S.zarr/"}, Config{Marker: "done", Watches: true}
 		writeFiles(t, location.path, test.files)
 		writeFiles(t, location.path, map[string]string{"done": ""})
-		requireNoError(t, config.checkFinished(location.scanSlide()))
+		if err := config.checkFinished(location.scanSlide()); (err != nil) != strings.HasPrefix(name, "missing") {
+			t.Errorf("%s, with a marker: error = %v", name, err)
+		}
+		requireNoError(t, (&Config{Marker: "done", Watches: true, IsSparse: true}).checkFinished(location.scanSlide()))
 		requireNoError(t, os.Chtimes(filepath.Join(location.path, "done"), time.Unix(1, 0), time.Unix(1, 0)))
 		if err := config.checkFinished(location.scanSlide()); (err == nil) != test.isFinished {
 			t.Errorf("%s, with an old marker: error = %v, expected finished = %v", name, err, test.isFinished)
+		}
+	}
+}
+
+func TestBrokenDescriptorNeedsSparse(t *testing.T) {
+	whole := newDeepZoomFiles()["S.dzi"]
+	for _, descriptor := range []map[string]string{{}, {"S.dzi": ""}, {"S.dzi": whole[:len(whole)-5]}} {
+		directory, files := t.TempDir(), newDeepZoomFiles()
+		delete(files, "S.dzi")
+		maps.Copy(files, descriptor)
+		writeFiles(t, directory, files)
+		location := source{layout: layoutDeepZoom, path: filepath.Join(directory, "S_files"), name: "S_files/"}
+		for _, isSparse := range []bool{false, true} {
+			if err := (&Config{Marker: "done", IsSparse: isSparse}).checkFinished(location.scanSlide()); (err == nil) != isSparse {
+				t.Errorf("with the descriptor %q and IsSparse = %v, the error is %v", descriptor, isSparse, err)
+			}
+		}
+	}
+}
+
+func TestUploadRepairsUnreadableTiles(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts a cluster of processes")
+	}
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{ChunkSize: 128 << 10, CacheSize: 1 << 20})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	bucket, err := s3client.NewBucket(s3client.Config{
+		Endpoints: []string{cluster.Nodes[4].S3Endpoint}, Region: "any", Bucket: "slides", AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey, Timeout: time.Minute,
+	})
+	requireNoError(t, err)
+	config, files := Config{Directory: t.TempDir(), Prefix: "series", Marker: "_SUCCESS"}, map[string]string{}
+	for index := range 300 {
+		files[fmt.Sprint(index, ".dcm")] = strings.Repeat(fmt.Sprint(index), 5000)
+	}
+	writeFiles(t, config.Directory, files)
+	countCopies := func() int64 {
+		summary, err := SendSlides(ctx, bucket, config, progress.Observer{
+			OnProgress: func(progress.Summary) {}, OnFailure: func(name string, err error) { t.Error(name, err) }, OnNotice: func(string) {},
+		})
+		requireNoError(t, err)
+		return summary.CopiedCount
+	}
+	countCopies()
+	for index, member := range cluster.Nodes[:3] {
+		requireNoError(t, cluster.KillNode(index))
+		for _, path := range member.CapacityDevices {
+			requireNoError(t, os.Remove(path))
+		}
+	}
+	for index := range 3 {
+		requireNoError(t, cluster.StartNode(index))
+	}
+	for countCopies() == 0 { // The leader learns of the loss soon, and ctx is the timeout.
+		time.Sleep(100 * time.Millisecond)
+	}
+	store, err := client.Dial(ctx, cluster.GetClientConfig())
+	requireNoError(t, err)
+	defer store.Close()
+	for name, expected := range files {
+		for {
+			content, _, err := store.Get(ctx, "slides", "series/"+name)
+			if err == nil && string(content) == expected {
+				break
+			}
+			countCopies()
 		}
 	}
 }
