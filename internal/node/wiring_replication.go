@@ -24,7 +24,7 @@ func (n *Node) openReplicas() (err error) {
 		Transport:           config.Transport,
 		Application:         n.application,
 		Maps:                n.Agent,
-		OnReceipt:           n.Clock.RequestSamples,
+		PeerClocks:          n.Clock,
 		OnFailure:           config.OnFailure,
 		TruncationLogSize:   config.TruncationLogSize,
 		SnapshotChunkSize:   config.SnapshotChunkSize,

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/base/sched"
@@ -103,6 +104,9 @@ type peerClocks struct {
 	peers []*peerClock
 	// callEnded, unless nil, is set when the next call for a confirmation ends.
 	callEnded *sched.Event
+	// lastSentAt is the latest sentAt of any sample.
+	lastSentAt atomic.Int64
+	events     eventState
 }
 
 func (c *peerClocks) addSample(address string, sample peerSample) {
@@ -113,6 +117,7 @@ func (c *peerClocks) addSample(address string, sample peerSample) {
 		index, c.peers = len(c.peers), append(c.peers, &peerClock{address: address})
 	}
 	c.peers[index].add(sample)
+	c.lastSentAt.Store(max(c.lastSentAt.Load(), int64(sample.sentAt)))
 }
 
 // getConfirmedBound returns the least upper bound on which wrongClockCount peers agree. It requires the mutex.
@@ -150,11 +155,8 @@ func (c *Clock) confirmBound(limit time.Duration, getBound func(*peerClock) time
 	}
 }
 
-// RequestSamples follows an event that ConfirmTime may have to date. It never blocks.
-func (c *Clock) RequestSamples() {
-	now := c.config.Scheduler.Now()
-	c.peerClocks.mutex.Lock()
-	defer c.peerClocks.mutex.Unlock()
+// sampleEventPeers calls eventPeerCount responsive peers. It requires the mutex.
+func (c *Clock) sampleEventPeers(now time.Duration) {
 	responsiveCount := 0
 	for _, peer := range c.peerClocks.peers {
 		isTimeoutElapsed := now-peer.requestedAt >= resampleTimeout
@@ -200,6 +202,9 @@ func (c *Clock) sampleAgain(peer *peerClock) {
 // ConfirmTime corrects the local time of a past event for what the local clock may have gained since: the event is at
 // least as old as the result says. It samples the peers again unless the result is at most limit.
 func (c *Clock) ConfirmTime(localTime, limit time.Duration) time.Duration {
+	if now := c.config.Scheduler.Now(); now <= limit && time.Duration(c.peerClocks.lastSentAt.Load()) < localTime {
+		return max(localTime, now)
+	}
 	// A sample confirms no time after it, so its result is best when it is first seen.
 	results := map[*peerClock]time.Duration{}
 	confirmed := c.confirmBound(limit, func(peer *peerClock) time.Duration {

@@ -43,6 +43,8 @@ type Proposal struct {
 	UsesReserve bool
 	// IsSendDeferred means that the caller calls SendProposals, so that several entries share their messages.
 	IsSendDeferred bool
+	// IsAligned means that other leaders propose at the same time, so that each voter gathers their entries for one sync.
+	IsAligned bool
 }
 
 // PayloadRef identifies and describes the payload of a committed entry.
@@ -136,6 +138,8 @@ type Replica interface {
 	Propose(term uint64, proposal Proposal) (index uint64, err error)
 	// SendProposals sends the entries of all groups of the node that were proposed with IsSendDeferred.
 	SendProposals()
+	// HasFrequentPayloads reports whether the node stores enough payloads for aligned rounds to share syncs. It takes no lock.
+	HasFrequentPayloads() bool
 	// DeferHandover postpones a planned change of leader, by a few seconds at most, until the
 	// returned function is called. It returns ErrNotLeader once such a change has begun. If
 	// isForClient, it succeeds for as long as the change waits for other work anyway.

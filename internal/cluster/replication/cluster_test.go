@@ -53,6 +53,7 @@ type clusterOptions struct {
 	isCoded bool
 	// choosesCode keeps a config.StagingCode of 0, which otherwise stands for 3+2.
 	choosesCode bool
+	hasLevel3   bool
 }
 
 // testCluster is a simulated cluster. Group i starts on nodes i+1 to i+5 of the ring.
@@ -66,6 +67,8 @@ type testCluster struct {
 	histories  []*groupHistory
 	initialMap *clustermap.Map
 	currentMap *clustermap.Map
+	// clockSampleCount counts the samples of all checkedClocks.
+	clockSampleCount int
 }
 
 // runCluster runs scenario on a converged cluster, and returns the trace hash.
@@ -74,6 +77,9 @@ func runCluster(t *testing.T, seed uint64, options clusterOptions, scenario func
 	c := &testCluster{T: t, options: options, world: sim.NewWorld(seed)}
 	c.network = simnet.New(c.world)
 	c.initialMap = &clustermap.Map{Version: 1, Settings: clustermap.Settings{RepairDelay: 3 * time.Second}}
+	if options.hasLevel3 {
+		c.initialMap.Settings.Level = clustermap.Level3
+	}
 	if !options.isCoded {
 		c.options.config.StagingCode = 1
 	} else if options.config.StagingCode == 0 && !options.choosesCode {
@@ -136,7 +142,7 @@ func (c *testCluster) startNode(n *testNode) {
 	endpoint, config := c.network.Attach(process, n.address, ""), c.options.config
 	config.Scheduler, config.Logger, config.NodeID, config.Incarnation = process, c.newLogger(n.id), n.id, n.incarnation
 	config.Disk, config.Store, config.Server, config.Transport = n.disk.Attach(process), n.application.store, endpoint, endpoint
-	config.Application, config.Maps = n.application, n
+	config.Application, config.Maps, config.PeerClocks = n.application, n, &checkedClocks{cluster: c, process: process}
 	config.OnFailure = func(err error) {
 		if !errors.Is(err, ErrRolledBack) || !n.mayRollBack {
 			c.Fatalf("node %d failed at %v: %v", n.id, c.world.Now(), err)

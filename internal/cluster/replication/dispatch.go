@@ -247,6 +247,7 @@ func (r *replica) sendHeld(f *follower, lastIndex uint64) {
 		if count == 0 && len(f.held) > 0 {
 			return
 		}
+		m.flag = f.isActive && count > 0 && m.index+uint64(count) == r.leader.alignedIndex
 		r.sendMessage(m)
 		f.dropHeld(count)
 		if len(f.held) == 0 {

@@ -71,6 +71,10 @@ func (h *Host) processBatch(reader *wire.Reader) error {
 		if messages.Err() != nil {
 			return messages.Err()
 		}
+		if m.kind == kindClockQuery || m.kind == kindClockReading {
+			sender.handleClockMessage(&m)
+			continue
+		}
 		if m.kind != kindLeaderHeartbeat {
 			h.noteActivity()
 		}
@@ -145,6 +149,7 @@ func (h *Host) runTicker() {
 func (h *Host) startTick() {
 	tick := h.tick.Load()
 	h.refreshUsage()
+	h.payloadRate.startTick()
 	h.detectStalledReads(tick)
 	h.updateIndexBacklog(tick)
 	for _, p := range h.peers.list() {

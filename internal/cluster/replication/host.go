@@ -44,8 +44,8 @@ type Config struct {
 	RollbackMarkerStore RollbackMarkerStore
 	// Governor is nil if nothing is paced.
 	Governor *admission.Governor
-	// OnReceipt, unless nil, is called after each log append and each load of a state machine. It must not block.
-	OnReceipt func()
+	// PeerClocks may be nil.
+	PeerClocks PeerClocks
 	// OnFailure is called once, in a task of its own, when the SSD has failed, is corrupt or was
 	// rolled back. The Host sends nothing afterwards.
 	OnFailure func(error)
@@ -67,16 +67,17 @@ type Config struct {
 // Locks are taken in this order: structureLock, replica.stateLock, a state machine's mutex,
 // replica.mutex or confirmer.mutex, peer.mutex.
 type Host struct {
-	config    Config
-	scheduler sched.Scheduler
-	journal   journal.Journal
-	boots     bootHistory
-	replicas  registry[clustermap.ShardID, replica]
-	peers     registry[clustermap.NodeID, peer]
-	self      *peer
-	confirmer confirmer
-	counters  stagingCounters
-	failure   atomic.Pointer[error]
+	config      Config
+	scheduler   sched.Scheduler
+	journal     journal.Journal
+	boots       bootHistory
+	replicas    registry[clustermap.ShardID, replica]
+	peers       registry[clustermap.NodeID, peer]
+	self        *peer
+	confirmer   confirmer
+	counters    stagingCounters
+	payloadRate payloadRate
+	failure     atomic.Pointer[error]
 
 	// structureLock serializes log truncations and the creation and destruction of replicas.
 	structureLock     *sched.Semaphore
@@ -182,7 +183,7 @@ func (h *Host) recoverState() error {
 		Scheduler: h.scheduler, Disk: h.config.Disk, Capacity: h.config.JournalCapacity,
 		ExtentSize: h.config.JournalExtentSize, MustExist: len(bootFileNames) > 0, OnFailure: h.fail,
 		OnCorruptPayload: h.handleCorruptPayload, GetIndexSize: h.config.Store.GetTableSize,
-		HasLevel3: func() bool { return h.config.Maps.GetMap().HasLevel(clustermap.Level3) },
+		HasLevel3: h.hasLevel3,
 	}, recovered.replayRecord)
 	if err != nil {
 		return err
@@ -314,6 +315,8 @@ func (h *Host) checkStorage(err error) error {
 	}
 	return err
 }
+
+func (h *Host) hasLevel3() bool { return h.config.Maps.GetMap().HasLevel(clustermap.Level3) }
 
 func (h *Host) getPosition() journalPosition {
 	current := h.boots.getCurrent()

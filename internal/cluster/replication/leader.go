@@ -57,6 +57,8 @@ type leaderState struct {
 	coded                                  codedState
 	// dataCount is the data fragment count of the last payload.
 	dataCount int
+	// alignedIndex is the last entry of an aligned round.
+	alignedIndex uint64
 }
 
 func (r *replica) beginLeadership() {
@@ -154,6 +156,9 @@ func (r *replica) Propose(term uint64, proposal Proposal) (uint64, error) {
 	r.leader.admissions = append(r.leader.admissions, admittedProposal{index: reference.Index, size: size, time: r.host.scheduler.Now()})
 	if payloadSize > 0 {
 		r.offerProposedPayload(reference, proposal.Payload, dataCount)
+	}
+	if r.isOfferAligned = proposal.IsAligned; proposal.IsAligned {
+		r.leader.alignedIndex = reference.Index
 	}
 	r.processOffered()
 	return reference.Index, nil

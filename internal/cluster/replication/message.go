@@ -81,10 +81,14 @@ const (
 	kindReportWithdrawal
 	// kindCommitNotice says that the entry with logTerm at index commit is committed.
 	kindCommitNotice
+	// kindClockQuery is for no replica, and needs feature level 3. term is the sender's boot ID, and hint its monotonic time.
+	kindClockQuery
+	// kindClockReading repeats both. index is the wall time, in Unix nanoseconds, at which the query arrived.
+	kindClockReading
 )
 
 // message has the fields of raftpb.Message that are sent; flag is Reject and hint is RejectHint.
-// A kindVote sets flag if it is part of a leadership transfer.
+// A kindVote sets flag if it is part of a leadership transfer, and a kindAppend if it ends with an entry of an aligned round.
 type message struct {
 	kind                               messageKind
 	flag                               bool

@@ -64,6 +64,7 @@ type peer struct {
 	messages                []byte
 	payloads                [][]byte
 	payloadSize             int
+	clock                   clockExchange
 }
 
 func newPeer(host *Host, node clustermap.NodeID) *peer {
@@ -292,7 +293,8 @@ func (p *peer) sendPending() {
 }
 
 func (p *peer) sendBatch() {
-	h := p.host
+	h, address := p.host, p.getAddress()
+	p.addClockMessages(address)
 	sent := batch{sender: h.config.NodeID, recipient: p.node, journalPosition: h.getPosition(), space: h.getSentSpace(), hasHeartbeat: p.isHeartbeatDue, messages: p.messages}
 	sent.skippedTickCount = h.tick.getSkippedCount()
 	if sent.hasHeartbeat {
@@ -305,7 +307,7 @@ func (p *peer) sendBatch() {
 			sent.heartbeat.recipientPosition = p.positions[len(p.positions)-1]
 		}
 	}
-	if address := p.getAddress(); address != "" && p != h.self && h.isConnected() {
+	if address != "" && p != h.self && h.isConnected() {
 		body := append(append(make([][]byte, 0, 1+len(p.payloads)), sent.encode()), p.payloads...)
 		p.isSendFailing.Store(!h.config.Transport.Send(address, rpc.MethodRaftBatch, body...))
 	}

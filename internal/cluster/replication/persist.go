@@ -62,6 +62,7 @@ func (r *replica) handleAppend(m *message) {
 			r.offered = append(r.offered, part)
 		}
 	}
+	r.isOfferAligned, m.flag = m.flag, false
 	_ = r.node.Step(m.convertToRaft(raftpb.MsgApp))
 	r.processOffered()
 	if m.term == r.term && r.commit >= m.commit {
@@ -81,7 +82,7 @@ func sumDataSizes(entries []*raftpb.Entry) (size int) {
 func (r *replica) processOffered() {
 	r.processReady()
 	clear(r.offered)
-	r.offered = r.offered[:0]
+	r.offered, r.isOfferAligned = r.offered[:0], false
 }
 
 func (r *replica) getApplyBacklog() int64 {
@@ -105,10 +106,13 @@ func (r *replica) persistAppend(m *raftpb.Message) {
 		}
 		r.host.logSizeSinceLogTruncation.Add(r.log.getSizeAfter(entries[0].GetIndex() - 1))
 		var maxDelay time.Duration
-		if !hasVoteChanged && r.log.getLastIndex() <= r.commit {
+		switch {
+		case !hasVoteChanged && r.log.getLastIndex() <= r.commit:
 			maxDelay = lazySyncDelay
-		} else if slices.ContainsFunc(r.offered, func(part offeredPart) bool { return part.isCopy }) {
+		case slices.ContainsFunc(r.offered, func(part offeredPart) bool { return part.isCopy }):
 			maxDelay = noWindowDelay
+		case r.isOfferAligned:
+			maxDelay = gatherDelay
 		}
 		r.writeRecord(entries[0].GetIndex()-1, entries, r.takeOfferedPayloads(entries[0].GetIndex()), maxDelay)
 	} else if hasVoteChanged {
@@ -178,6 +182,7 @@ func (r *replica) writeRecord(previousIndex uint64, entries []*raftpb.Entry, pay
 	sequence := r.host.journal.Append(record)
 	if len(payloads) > 0 {
 		raiseTo(&r.host.payloadSequence, uint64(sequence))
+		r.host.payloadRate.addRecord()
 	}
 	r.written = r.hardState
 	r.writes = append(r.writes, pendingWrite{

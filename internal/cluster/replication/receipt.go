@@ -35,9 +35,3 @@ func (t *receiptTimes) takeBound(index uint64, now time.Duration) time.Duration 
 	}
 	return (*t)[0].receivedAt
 }
-
-func (h *Host) reportReceipt() {
-	if h.config.OnReceipt != nil {
-		h.config.OnReceipt()
-	}
-}

@@ -79,6 +79,8 @@ type replica struct {
 	writtenLast entryID
 	// offered is the payloads of the message or proposal that Raft is processing.
 	offered []offeredPart
+	// isOfferAligned means that they are of an aligned round.
+	isOfferAligned bool
 
 	payloads payloadState
 	election electionState

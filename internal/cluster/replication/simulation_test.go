@@ -167,7 +167,7 @@ func (c *testCluster) runFaultPhase() {
 }
 
 func runFaultSimulation(t *testing.T, seed uint64, isCoded bool) uint64 {
-	options := clusterOptions{nodeCount: 5 + int(seed%4), groupCount: 3, isCoded: isCoded, choosesCode: true, config: Config{
+	options := clusterOptions{nodeCount: 5 + int(seed%4), groupCount: 3, isCoded: isCoded, choosesCode: true, hasLevel3: seed%3 != 0, config: Config{
 		StagingCode:     [...]StagingCode{3, 3, 3, 0, 2}[seed%5],
 		JournalCapacity: 1 << (20 + seed/4%3*2), TruncationLogSize: 1 << (12 + seed/12%3*4), SnapshotChunkSize: 100, ScrubInterval: 20 * time.Second,
 	}}

@@ -42,6 +42,8 @@ type CallerTiming struct {
 	SignatureHash uint32
 	// IsSignatureUnique is protocol.Signature.IsUnique.
 	IsSignatureUnique bool
+	// ClientHash is equal in the requests from one host.
+	ClientHash uint8
 	// The remaining fields are as in protocol.Call.
 	InvocationID protocol.InvocationID
 	IsRetry      bool

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/admission"
+	"stripeseal/internal/base/rounds"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clock"
@@ -65,6 +66,8 @@ type Router struct {
 	invocationNumber atomic.Uint32
 	// leaderWatches maps a clustermap.ShardID to a *leaderWatch.
 	leaderWatches sync.Map
+	// writeDetectors is indexed by CallerTiming.ClientHash.
+	writeDetectors [1 << 8]rounds.Detector
 
 	mutex             sync.Mutex
 	shards            map[clustermap.ShardID]*shardState

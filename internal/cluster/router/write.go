@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/admission"
+	"stripeseal/internal/base/rounds"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
@@ -68,9 +69,11 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 		r.Clock.RequestSamples()
 	}
 	state.options = GetWriteOptions(ctx)
+	var clientHash uint8
 	if caller := state.options.Caller; caller != nil {
 		timing := caller.GetTiming()
 		state.calledAt, state.isOrdered = timing.StartedAt, write.Size < largeWriteSize
+		clientHash = timing.ClientHash
 		if timing.SignedAt != 0 {
 			state.id.SetCallHash(timing.SignatureHash ^ uint32(state.options.Step))
 		}
@@ -83,6 +86,7 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 			defer state.watched.endWrite()
 		}
 	}
+	state.mayWait = write.MutationCount == 1 && write.Size < largeWriteSize && r.writeDetectors[clientHash].AddRequest(r.scheduler.Now())
 	reader, err := r.writeInWindow(&state)
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
 	if isRefusal && refusal.Status == protocol.StatusDelayed || state.isPossibleCopy && write.ticket == nil {
@@ -121,6 +125,8 @@ type writeState struct {
 	fenceCount     int
 	options        WriteOptions
 	calledAt       time.Duration
+	// mayWait is protocol.WriteTrailer.MayWait of the first attempt.
+	mayWait bool
 	// trailer is sent with fence.
 	trailer protocol.WriteTrailer
 	// minFence is the fence that the last refusal gave.
@@ -203,7 +209,11 @@ func (w *writeState) run() (*wire.Reader, error) {
 			body = prependShardID(w.shardID, w.write.Encode(w.id, w.fence.Fence))
 		}
 		w.trailer.Timing.PrecedesTerm = !w.isRelayed && w.watched.precedesTerm(node.Address)
-		sentAt := w.router.scheduler.Now()
+		w.trailer.MayWait, w.mayWait = w.mayWait && w.trailer.HasLevel3, false
+		sentAt, roundDelay := w.router.scheduler.Now(), time.Duration(0)
+		if w.trailer.MayWait {
+			roundDelay = rounds.GetDelay(w.router.scheduler.WallTime())
+		}
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
 		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), 0)+w.timeout/2, w.appendTrailer(body))
 		if err == nil && (result.Status == protocol.StatusOK || isFenceRejection(result.Status)) {
@@ -222,7 +232,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 			return nil, err
 		case result.Status == protocol.StatusOK:
 			if w.write.MutationCount == 1 && w.write.Size < largeWriteSize {
-				w.router.Governor.RecordLatency(admission.GatewayWrite, w.router.scheduler.Now()-sentAt)
+				w.router.Governor.RecordLatency(admission.GatewayWrite, max(w.router.scheduler.Now()-sentAt-roundDelay, 0))
 			}
 			return result.reader, nil
 		case result.Status == protocol.StatusInterrupted:

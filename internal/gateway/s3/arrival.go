@@ -117,6 +117,6 @@ func (c *callerStream) GetTiming() router.CallerTiming {
 	return router.CallerTiming{
 		StartedAt: c.arrival.readAt, Deadline: c.arrival.earliest + minCallerTimeout,
 		SignatureAge: c.arrival.signatureAge, SignedAt: c.arrival.signedAt, SignatureHash: c.arrival.signatureHash, IsSignatureUnique: c.arrival.isSignatureUnique,
-		ConnectionID: c.socket.connectionID, InvocationID: c.arrival.invocationID, IsRetry: c.arrival.isRetry,
+		ConnectionID: c.socket.connectionID, ClientHash: c.socket.clientHash, InvocationID: c.arrival.invocationID, IsRetry: c.arrival.isRetry,
 	}
 }

@@ -1,11 +1,13 @@
 package s3
 
 import (
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/transport/rawsocket"
 )
 
@@ -29,6 +31,8 @@ type callerSocket struct {
 	records *recordTracker
 	// connectionID is router.CallerTiming.ConnectionID of all requests of the connection, which are served in the order of their arrival.
 	connectionID uint64
+	// clientHash is router.CallerTiming.ClientHash.
+	clientHash uint8
 	// establishedAt is when the kernel completed the TCP handshake. The first Read sets it.
 	establishedAt time.Duration
 	// firstUse registers the socket with processPauses, unless Close comes first.
@@ -50,6 +54,9 @@ func (s *callerSocket) register() {
 	processPauses.addSocket(s.establishedAt, now)
 	s.inputAfter.Store(int64(s.establishedAt))
 	s.connectionID = sched.Real{}.Random() | 1
+	if address, isTCP := s.RemoteAddr().(*net.TCPAddr); isTCP {
+		s.clientHash = uint8(wire.Checksum(address.IP))
+	}
 	s.isRegistered.Store(true)
 }
 

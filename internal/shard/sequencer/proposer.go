@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/base/rounds"
 	"stripeseal/internal/base/sched"
 )
 
@@ -16,10 +17,19 @@ const (
 	// maxRoundInterval limits that wait. A write would otherwise wait for the end of one stall, and
 	// then for its own commit.
 	maxRoundInterval = 2 * time.Millisecond
+	// maxAlignedCount operations share enough, and do not wait for the aligned round.
+	maxAlignedCount = 32
+	// wakeTolerance exceeds the difference between two conversions of a wall time to a monotonic one.
+	wakeTolerance = 10 * time.Microsecond
 )
 
-// round counts the unapplied entries of one round of proposals.
-type round struct{ entryCount atomic.Int64 }
+// round is the proposals that share their messages.
+type round struct {
+	// entryCount counts those that are not applied yet.
+	entryCount atomic.Int64
+	// isAligned means that the round starts together with those of other nodes.
+	isAligned bool
+}
 
 // Proposer proposes the queued operations of all sequencers of a node, in rounds. The shards of a
 // leader have the same followers, so a round costs one message for each. See journal/decisions/proposal-rounds.md.
@@ -29,8 +39,14 @@ type Proposer struct {
 
 	mutex sync.Mutex
 	// waiting has each sequencer whose queue needs another round, once.
-	waiting   []*Sequencer
-	isRunning bool
+	waiting []*Sequencer
+	// alignedTime is the aligned round for which alignedCount operations wait, unless isUrgent.
+	alignedTime  time.Duration
+	alignedCount int
+	isUrgent     bool
+	isRunning    bool
+	// wakeTime is when the task checks for a round without a notification.
+	wakeTime time.Duration
 	// recent has the last rounds, oldest first, and lastStartTime the start of the last.
 	recent        [roundsInFlight]*round
 	lastStartTime time.Duration
@@ -41,7 +57,8 @@ func NewProposer(scheduler sched.Scheduler) *Proposer {
 	p := &Proposer{scheduler: scheduler, signal: scheduler.NewSignal()}
 	scheduler.Go(func() {
 		for {
-			if timeout := p.runRoundIfDue(); timeout > 0 {
+			p.runRoundIfDue()
+			if timeout := p.planWakeup(); timeout > 0 {
 				p.signal.Wait(context.Background(), timeout)
 			}
 		}
@@ -49,13 +66,48 @@ func NewProposer(scheduler sched.Scheduler) *Proposer {
 	return p
 }
 
-// schedule has the queue of waiting proposed. If it need not wait, the caller's task does that.
-func (p *Proposer) schedule(waiting *Sequencer) {
+// planWakeup returns the timeout of the task. After an aligned round it expects another, which saves a notification.
+func (p *Proposer) planWakeup() time.Duration {
 	p.mutex.Lock()
-	p.waiting = append(p.waiting, waiting)
-	isFirst := len(p.waiting) == 1
+	defer p.mutex.Unlock()
+	now := p.scheduler.Now()
+	timeout := p.getDelay(now)
+	if last := p.recent[roundsInFlight-1]; timeout == sched.Forever && last != nil && last.isAligned && now-p.lastStartTime < rounds.Period/2 {
+		timeout = rounds.GetDelay(p.scheduler.WallTime())
+	}
+	p.wakeTime = now + min(timeout, sched.Forever-now)
+	return timeout
+}
+
+// schedule follows the queueing of an operation by waiting. isFirst means that no round would take its queue yet.
+// If the round need not wait, the caller's task runs it.
+func (p *Proposer) schedule(waiting *Sequencer, isFirst, mayWait bool) {
+	p.mutex.Lock()
+	wasUrgent := p.isUrgent && len(p.waiting) > 0
+	if isFirst {
+		p.waiting = append(p.waiting, waiting)
+	}
+	if mayWait && p.alignedCount == 0 {
+		p.alignedTime = p.scheduler.Now() + rounds.GetDelay(p.scheduler.WallTime())
+	}
+	if mayWait {
+		p.alignedCount++
+	}
+	p.isUrgent = p.isUrgent || !mayWait || p.alignedCount >= maxAlignedCount
 	p.mutex.Unlock()
-	if isFirst && p.runRoundIfDue() != sched.Forever {
+	if !wasUrgent {
+		p.runRoundIfDue()
+		p.wakeTaskIfEarly()
+	}
+}
+
+// wakeTaskIfEarly notifies the task unless it wakes in time for the next round.
+func (p *Proposer) wakeTaskIfEarly() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := p.scheduler.Now()
+	if delay := p.getDelay(now); delay != sched.Forever && now+delay < p.wakeTime-wakeTolerance {
+		p.wakeTime = now
 		p.signal.Notify()
 	}
 }
@@ -66,24 +118,25 @@ func (p *Proposer) getDelay(now time.Duration) time.Duration {
 	switch {
 	case p.isRunning || len(p.waiting) == 0:
 		return sched.Forever
+	case !p.isUrgent && now < p.alignedTime-wakeTolerance:
+		return p.alignedTime - now
 	case p.recent[0] == nil || p.recent[0].entryCount.Load() == 0:
 		return 0
 	}
 	return max(p.lastStartTime+maxRoundInterval-now, 0)
 }
 
-// runRoundIfDue returns the getDelay that follows.
-func (p *Proposer) runRoundIfDue() time.Duration {
+func (p *Proposer) runRoundIfDue() {
 	p.mutex.Lock()
 	now := p.scheduler.Now()
-	if delay := p.getDelay(now); delay > 0 {
+	if p.getDelay(now) > 0 {
 		p.mutex.Unlock()
-		return delay
+		return
 	}
-	sequencers, started := p.waiting, &round{}
+	sequencers, started := p.waiting, &round{isAligned: !p.isUrgent}
 	copy(p.recent[:], p.recent[1:])
 	p.recent[roundsInFlight-1] = started
-	p.waiting, p.isRunning, p.lastStartTime = nil, true, now
+	p.waiting, p.alignedCount, p.isUrgent, p.isRunning, p.lastStartTime = nil, 0, false, true, now
 	p.mutex.Unlock()
 
 	for _, sequencer := range sequencers {
@@ -94,17 +147,11 @@ func (p *Proposer) runRoundIfDue() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isRunning = false
-	return p.getDelay(p.scheduler.Now())
 }
 
 // finishEntry records that an entry of finished was applied or abandoned.
 func (p *Proposer) finishEntry(finished *round) {
-	if finished.entryCount.Add(-1) > 0 {
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.getDelay(p.scheduler.Now()) == 0 {
-		p.signal.Notify()
+	if finished.entryCount.Add(-1) == 0 {
+		p.wakeTaskIfEarly()
 	}
 }

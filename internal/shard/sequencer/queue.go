@@ -85,6 +85,7 @@ func (p *Sequencer) propose(submissions []*Submission, current *round) error {
 		Payload:        make([][]byte, 0, partCount),
 		UsesReserve:    submissions[0].UsesReserve,
 		IsSendDeferred: true,
+		IsAligned:      current.isAligned,
 	}
 	for _, included := range submissions {
 		proposal.Command = state.AppendOperation(proposal.Command, included.encoded)

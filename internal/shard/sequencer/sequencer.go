@@ -191,8 +191,8 @@ func (p *Sequencer) Submit(submitted state.Operation, template *Submission) (res
 	if err != nil {
 		return state.WriteResult{}, false, err
 	}
-	if needsRound {
-		p.Proposer.schedule(p)
+	if accepted == template {
+		p.Proposer.schedule(p, needsRound, template.Precondition != nil && template.Precondition.MayWait && p.Replica.HasFrequentPayloads())
 	}
 	accepted.done.Wait(context.Background(), p.Scheduler, sched.Forever)
 	return accepted.result, accepted != template, accepted.err

@@ -25,8 +25,9 @@ type queuedFrame struct {
 	offeredSize int
 	repairSize  int
 	callbacks   []func()
-	// needsConfirmation is Record.NeedsConfirmation of any record.
-	needsConfirmation bool
+	// needsConfirmation is Record.NeedsConfirmation of any record, the first of which arrived at confirmationRequestTime.
+	needsConfirmation       bool
+	confirmationRequestTime time.Duration
 	// replaced holds earlier copies of the payloads, which are kept until the frame is durable.
 	replaced []*storedPayload
 }
@@ -70,7 +71,9 @@ func (j *extentJournal) enqueueRecord(record *Record, payloadsSize int) (Sequenc
 	if record.OnDurable != nil {
 		frame.callbacks = append(frame.callbacks, record.OnDurable)
 	}
-	frame.needsConfirmation = frame.needsConfirmation || record.NeedsConfirmation
+	if record.NeedsConfirmation && !frame.needsConfirmation {
+		frame.needsConfirmation, frame.confirmationRequestTime = true, now
+	}
 	if record.Cause == device.CauseRepair {
 		frame.repairSize += size
 	}
@@ -166,8 +169,8 @@ func (j *extentJournal) commitFrame(frame *queuedFrame) error {
 	if err != nil {
 		return err
 	}
-	if frame.timing.urgentCount > 0 {
-		latency.JournalQueue.Record(startTime - frame.timing.firstArrival)
+	if frame.needsConfirmation {
+		latency.JournalQueue.Record(startTime - frame.confirmationRequestTime)
 		latency.JournalSync.Record(j.config.Scheduler.Now() - startTime)
 	}
 	frame.releaseBuffer()

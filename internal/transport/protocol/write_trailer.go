@@ -50,6 +50,8 @@ type WriteTrailer struct {
 	// ModificationLimit, unless 0, fails the condition of a write of one key whose tile was modified after it.
 	// It is in Unix milliseconds.
 	ModificationLimit int64
+	// MayWait lets the leader delay the write until the next aligned round. It is sent only with HasLevel3.
+	MayWait bool
 }
 
 // Call identifies the call on whose behalf a gateway writes.
@@ -98,10 +100,10 @@ func (s *Signature) IsOld() bool { return s.Age > MaxFreshSignatureAge }
 func (t *WriteTrailer) MayBeAbandoned() bool { return t.Timing.IsLate || t.Signature.IsOld() }
 
 // listFlags returns the fields that are encoded as bits, from the lowest.
-func (t *WriteTrailer) listFlags(hasInvocationID *bool) [8]*bool {
+func (t *WriteTrailer) listFlags(hasInvocationID *bool) [9]*bool {
 	return [...]*bool{
 		hasInvocationID, &t.Call.IsRetry, &t.Call.HasTicket, &t.Timing.IsLate, &t.Timing.PrecedesTerm,
-		&t.Signature.MayHaveWaited, &t.Signature.IsUnique, &t.Call.NeedsLogEntry,
+		&t.Signature.MayHaveWaited, &t.Signature.IsUnique, &t.Call.NeedsLogEntry, &t.MayWait,
 	}
 }
 

@@ -1,0 +1,36 @@
+package replication
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// The leaders of a voter propose aligned rounds at the same time, so that it syncs their entries together.
+// See journal/decisions/aligned-rounds.md.
+
+const (
+	// gatherDelay is the MaxDelay of an aligned entry. It allows for the jitter of timers and for small clock offsets.
+	gatherDelay = 1500 * time.Microsecond
+	// Below minPayloadRate records with payloads a second, under a fifth of them would share a sync.
+	minPayloadRate = 25
+	// payloadRateTicks is the number of ticks over which payloadRate averages.
+	payloadRateTicks = 10
+)
+
+// payloadRate measures how often a node stores payloads.
+type payloadRate struct {
+	// recentCount counts the records with payloads, and decays at each tick.
+	recentCount atomic.Int64
+}
+
+func (p *payloadRate) addRecord() { p.recentCount.Add(payloadRateTicks) }
+
+func (p *payloadRate) startTick() {
+	p.recentCount.Add(-(p.recentCount.Load() + payloadRateTicks - 1) / payloadRateTicks)
+}
+
+// HasFrequentPayloads implements Replica.
+func (r *replica) HasFrequentPayloads() bool {
+	const minCount = minPayloadRate * payloadRateTicks * payloadRateTicks * tickInterval / time.Second
+	return r.host.payloadRate.recentCount.Load() >= int64(minCount)
+}

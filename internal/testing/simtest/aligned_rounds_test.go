@@ -1,0 +1,96 @@
+package simtest
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"stripeseal/internal/base/rounds"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/testing/simcluster"
+)
+
+var roundOptions = simcluster.Options{Seed: 1, NodeCount: 5, ShardCount: 5, IsThrottled: true}
+
+// timePut writes a tile to one of 20 slides.
+func (r *trial) timePut(index int) time.Duration {
+	startedAt := r.World.Now()
+	r.Require(r.observer.putTiles(background, r.newTile(fmt.Sprintf("slide-%d/%d", r.random.IntN(20), index), 600)))
+	return r.World.Now() - startedAt
+}
+
+// runOpenLoopPuts returns the sorted latencies of count puts at the peak share of five nodes.
+func (r *trial) runOpenLoopPuts(firstIndex, count int) (latencies []time.Duration) {
+	for index := range count {
+		r.Main.Go(func() {
+			latency := r.timePut(firstIndex + index)
+			latencies = append(latencies, latency)
+		})
+		r.Sleep(time.Duration(r.random.ExpFloat64() * float64(time.Second) / 1500))
+	}
+	r.Sleep(50 * time.Millisecond)
+	if slices.Sort(latencies); len(latencies) != count {
+		r.Fatalf("%d of %d puts have ended 50 ms after the last one began", len(latencies), count)
+	}
+	return latencies
+}
+
+func TestOpenLoopPutsShareSyncs(t *testing.T) {
+	t.Parallel()
+	const putCount = 1500
+	runTrial(t, roundOptions, func(r *trial) {
+		r.WaitUntilHealthy()
+		r.runOpenLoopPuts(0, putCount)
+		syncCount := 0
+		r.onStep = func(step simcluster.Step) {
+			if step.Kind == simcluster.StepSSDSync {
+				syncCount++
+			}
+		}
+		latencies := r.runOpenLoopPuts(putCount, putCount)
+		// One sync in each period on each of five nodes is 0.42 for each put.
+		if p99 := latencies[putCount*99/100]; syncCount > putCount*6/10 || p99 > rounds.Period+4*time.Millisecond {
+			r.Fatalf("%d puts took %d syncs and had a p99 of %v, expected at most %d and 12 ms", putCount, syncCount, p99, putCount*6/10)
+		}
+	})
+}
+
+func TestClockStepsDoNotDelayAlignedRounds(t *testing.T) {
+	t.Parallel()
+	const putCount = 300
+	runTrial(t, roundOptions, func(r *trial) {
+		r.WaitUntilHealthy()
+		r.runOpenLoopPuts(0, putCount)
+		for step := range 4 {
+			r.Main.Go(func() {
+				r.Sleep(100 * time.Millisecond)
+				for _, machine := range r.Machines {
+					machine.Process.WallClockOffset = r.drawDuration(200*time.Millisecond) - 100*time.Millisecond
+				}
+			})
+			if worst := slices.Max(r.runOpenLoopPuts((step+1)*putCount, putCount)); worst > 2*rounds.Period {
+				r.Fatalf("a put took %v, expected at most %v", worst, 2*rounds.Period)
+			}
+		}
+	})
+}
+
+func TestClosedLoopPutsDoNotWaitForAlignedRounds(t *testing.T) {
+	t.Parallel()
+	const connectionCount, putCount = 4, 750
+	runTrial(t, roundOptions, func(r *trial) {
+		r.WaitUntilHealthy()
+		waitingCount := 0
+		sched.RunParallel(r.Main, connectionCount, func(connection int) {
+			for index := range putCount {
+				if r.timePut(connection*putCount+index) > rounds.Period*3/4 {
+					waitingCount++
+				}
+			}
+		})
+		if limit := connectionCount * putCount / 30; waitingCount > limit {
+			r.Fatalf("%d puts have waited for a round, expected at most %d", waitingCount, limit)
+		}
+	})
+}
