@@ -46,10 +46,7 @@ func (c *nodeRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := config.LoadTLS(); err != nil {
-		return err
-	}
-	if err := config.CheckEncryption(); err != nil {
+	if err := config.CheckFiles(); err != nil {
 		return err
 	}
 	config.NodeSecret, config.AcceptedNodeSecret = "(hidden)", ""

@@ -33,6 +33,8 @@ var domainPattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*$`)
 
 // FileConfig is a node's TOML configuration file. docs/node.example.toml documents every key.
 type FileConfig struct {
+	JoinTokenFile string `toml:"join_token_file,omitempty"`
+
 	ClusterID          string   `toml:"cluster_id,omitempty"`
 	NodeSecret         string   `toml:"node_secret"`
 	AcceptedNodeSecret string   `toml:"accepted_node_secret,omitempty"`
@@ -91,6 +93,9 @@ func LoadConfig(path string) (FileConfig, error) {
 	metadata, err := toml.DecodeFile(path, &config)
 	if err == nil && len(metadata.Undecoded()) > 0 {
 		err = fmt.Errorf("unknown key %s", metadata.Undecoded()[0])
+	}
+	if err == nil {
+		err = config.applyJoinToken()
 	}
 	if err == nil {
 		err = config.Validate()

@@ -37,7 +37,7 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 		return err
 	}
 	store, err := kv.OpenPebble(ssd, indexDirectoryName, kv.PebbleOptions{
-		CacheSize: getIndexCacheSize(int64(p.config.CacheSize)), MemTableSize: int64(p.config.MemTableSize), Logger: p.logger, OnFailure: p.reportFailure,
+		CacheSize: getIndexCacheSize(int64(p.memory.cacheSize)), MemTableSize: int64(p.config.MemTableSize), Logger: p.logger, OnFailure: p.reportFailure,
 	})
 	if err != nil {
 		return err

@@ -39,6 +39,7 @@ type process struct {
 	directory  lockedDirectory
 	audit      *audit.Recorder
 	encryption encryptionTable
+	memory     memoryPlan
 	// ioErrorCount is the number of earlier starts that an I/O error has ended.
 	ioErrorCount int
 	// written is notified after each write to a drive, and each read of a capacity disk.
@@ -91,7 +92,11 @@ func Run(ctx context.Context, configPath string) error {
 	}
 	p.ioErrorCount, _ = strconv.Atoi(os.Getenv(ioErrorCountVariable)) // 0 if it is not set
 	startedAt := time.Now()
-	tuneRuntime(config)
+	if err := config.installJoinToken(); err != nil {
+		return p.adviseReplacement(err)
+	}
+	p.memory = fitMemoryLimit(config, p.logger)
+	tuneRuntime(config, p.memory)
 	go func() { p.reportFailure(p.serve(reloadSignals)) }()
 	select {
 	case <-ctx.Done():
@@ -198,11 +203,11 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	p.service = operations.NewService(operations.Config{Server: endpoint, Transport: endpoint, GetTime: p.getTime, GetCertificateExpiries: tlsConfigs.getExpiries})
 	config := Config{
 		Scheduler: sched.Real{}, Logger: p.logger, ClusterID: p.config.ClusterID, Location: p.config.getLocation(), Seeds: p.config.Seeds,
-		Server: p.service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
+		Server: p.service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.memory.cacheSize / 4 * 3),
 		GetNodeSecret: endpoint.GetNodeSecret, GetAcceptedNodeSecret: endpoint.GetAcceptedNodeSecret,
-		EntryCacheSize:   int64(p.config.CacheSize / 16),
+		EntryCacheSize:   int64(p.memory.cacheSize / 16),
 		IsPacingDisabled: p.config.IsPacingDisabled, StagingCode: p.config.StagingCode, SplitTileCount: p.config.SplitTileCount,
-		WorkMemorySize: admission.MinMemorySize + int64(p.config.CacheSize/16),
+		WorkMemorySize: admission.MinMemorySize + int64(p.memory.cacheSize/16),
 		OnJoined:       func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure, SetAsideStates: p.directory, Audit: p.audit,
 	}
 	config.listCertificates, config.MeasureLoad = tlsConfigs.listCertificates, new(loadMeter).measureLoad

@@ -16,18 +16,14 @@ import (
 // See journal/decisions/write-latency.md.
 const MinDefaultCPUCount = 6
 
-// baseMemory covers the buffers and tables outside the caches. Near the memory limit the
-// collector runs more often.
-const baseMemory = 2 << 30
-
 // tuneRuntime applies the settings that the environment does not override.
-func tuneRuntime(config FileConfig) {
+func tuneRuntime(config FileConfig, memory memoryPlan) {
 	rawsocket.ReserveDescriptors()
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(cmp.Or(config.CPUCount, max(runtime.GOMAXPROCS(0), MinDefaultCPUCount)))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		memoryLimit.setBase(int64(config.CacheSize*5/4 + config.CacheSize/16 + config.HeapHeadroom + baseMemory))
+		memoryLimit.setBase(int64(memory.goMemoryLimit), int64(memory.maxMemoryLimit))
 	}
 	if os.Getenv("GOGC") == "" {
 		heap.KeepHeadroom(uint64(config.HeapHeadroom))
@@ -36,8 +32,8 @@ func tuneRuntime(config FileConfig) {
 
 // softMemoryLimit is a base and the slot tables of the capacity disks. It has no effect without a base.
 type softMemoryLimit struct {
-	mutex      sync.Mutex
-	totalBytes int64
+	mutex                sync.Mutex
+	totalBytes, maxBytes int64
 	// tableBytes is keyed by the disk's path.
 	tableBytes map[string]int64
 }
@@ -45,10 +41,10 @@ type softMemoryLimit struct {
 // memoryLimit is that of the process.
 var memoryLimit softMemoryLimit
 
-func (l *softMemoryLimit) setBase(size int64) {
+func (l *softMemoryLimit) setBase(size, maxBytes int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.totalBytes, l.tableBytes = size, map[string]int64{}
+	l.totalBytes, l.maxBytes, l.tableBytes = size, maxBytes, map[string]int64{}
 	debug.SetMemoryLimit(l.totalBytes)
 }
 
@@ -57,6 +53,6 @@ func (l *softMemoryLimit) reserveTableMemory(path string, size int64) {
 	defer l.mutex.Unlock()
 	if l.tableBytes != nil {
 		l.totalBytes, l.tableBytes[path] = l.totalBytes+size-l.tableBytes[path], size
-		debug.SetMemoryLimit(l.totalBytes)
+		debug.SetMemoryLimit(min(l.totalBytes, l.maxBytes))
 	}
 }

@@ -14,12 +14,17 @@ const (
 	maxRestoreTime = 30 * time.Minute
 )
 
+// EstimateTableMemory returns the size of the slot table of a disk that is full of chunks of chunkSize.
+func EstimateTableMemory(diskSize int64, chunkSize int) int64 {
+	const bytesPerSlot = 96
+	return diskSize / int64(chunkSize) * bytesPerSlot
+}
+
 // planTable follows the reading or planning of the label.
 func (d *capacityDisk) planTable() {
-	const bytesPerSlot = 96
 	config, size := &d.store.config, getBlockOffset(d.label.getBlockCount())
 	if config.ReserveTableMemory != nil {
-		config.ReserveTableMemory(d.config.Path, size/int64(config.MaxChunkSize)*bytesPerSlot)
+		config.ReserveTableMemory(d.config.Path, EstimateTableMemory(size, config.MaxChunkSize))
 	}
 	if area := planCopyArea(&d.label); size >= cmp.Or(config.MinTableCopyDiskSize, defaultMinTableCopyDiskSize) && area.first > area.count {
 		d.copy.area = area

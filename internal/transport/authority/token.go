@@ -44,25 +44,29 @@ func (a *Authority) IssueJoinToken(address string, extraHosts []string, lifetime
 	return tokenPrefix + tokenVersion + "." + base64.RawURLEncoding.EncodeToString(content), err
 }
 
-// ParseJoinToken decodes a token whose certificate has not expired. It ignores white space, and
-// its errors do not quote the text.
+// ParseJoinToken is DecodeJoinToken for a token whose certificate has not expired.
 func ParseJoinToken(text string) (JoinToken, error) {
+	token, expiresAt, err := DecodeJoinToken(text)
+	if err == nil && time.Now().After(expiresAt) {
+		return JoinToken{}, fmt.Errorf("the join token's certificate expired at %s", expiresAt.Format(time.RFC3339))
+	}
+	return token, err
+}
+
+// DecodeJoinToken ignores white space, and its errors do not quote the text.
+func DecodeJoinToken(text string) (token JoinToken, expiresAt time.Time, err error) {
 	text, hasPrefix := strings.CutPrefix(strings.Join(strings.Fields(strings.TrimPrefix(text, "\ufeff")), ""), tokenPrefix)
 	version, encoded, _ := strings.Cut(text, ".")
 	if !hasPrefix {
-		return JoinToken{}, fmt.Errorf("a join token starts with %q", tokenPrefix)
+		return JoinToken{}, expiresAt, fmt.Errorf("a join token starts with %q", tokenPrefix)
 	} else if version != tokenVersion {
-		return JoinToken{}, fmt.Errorf("the join token has version %.4q, but this program supports %s", version, tokenVersion)
+		return JoinToken{}, expiresAt, fmt.Errorf("the join token has version %.4q, but this program supports %s", version, tokenVersion)
 	}
-	var token JoinToken
 	content, err := base64.RawURLEncoding.DecodeString(encoded)
 	err = errors.Join(err, json.Unmarshal(content, &token))
 	certificate, keyErr := tls.X509KeyPair([]byte(token.Certificate), []byte(token.Key))
 	if err != nil || keyErr != nil {
-		return JoinToken{}, errors.New("the join token is truncated or corrupt")
+		return JoinToken{}, expiresAt, errors.New("the join token is truncated or corrupt")
 	}
-	if expiresAt := certificate.Leaf.NotAfter; time.Now().After(expiresAt) {
-		return JoinToken{}, fmt.Errorf("the join token's certificate expired at %s", expiresAt.Format(time.RFC3339))
-	}
-	return token, nil
+	return token, certificate.Leaf.NotAfter, nil
 }
