@@ -30,7 +30,7 @@ type bucketSetCommand struct {
 	QuotaTileCount *int64         `name:"quota-tiles" placeholder:"COUNT" help:"Refuse puts once the bucket has this many tiles. 0 removes the limit."`
 
 	UndeletePeriod    *time.Duration `placeholder:"DURATION" help:"Keep deleted and overwritten tiles for this time, such as 168h, so that restore can bring them back. 0 frees them."`
-	Retention         *time.Duration `placeholder:"DURATION" help:"Forbid deleting and overwriting a tile before it has this age, such as 87600h. 0 removes the retention."`
+	Retention         *time.Duration `placeholder:"DURATION" help:"Forbid deleting and overwriting a tile before it has this age, such as 30d or 10y. 0 removes the retention."`
 	MetadataGraceTime *time.Duration `name:"metadata-grace" placeholder:"DURATION" help:"Time from the first write of Zarr's metadata in which the retention permits overwrites. A new retention has 1h."`
 	IsLocked          bool           `name:"lock" help:"Permanently forbid shortening the retention and the undelete period, and deleting the bucket."`
 	IsConfirmed       bool           `name:"yes" help:"Do not ask before a change that cannot be undone."`

@@ -14,7 +14,7 @@ import (
 
 type deleteCommand struct {
 	prefixFlags
-	IsDryRun    bool `name:"dry-run" help:"Print the keys that would be deleted, and delete nothing. It fails if a legal hold or the credential forbids the delete."`
+	IsDryRun    bool `name:"dry-run" help:"Print the keys that would be deleted, and delete nothing. It fails if a legal hold, the retention or the credential forbids the delete."`
 	IsConfirmed bool `name:"yes" help:"Do not ask before --all deletes the bucket's tiles."`
 }
 
@@ -29,6 +29,9 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		if err := c.checkHolds(ctx, connection); err != nil {
 			return err
 		}
+	}
+	if err := c.checkRetention(ctx, connection); err != nil {
+		return fmt.Errorf("delete the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
 	}
 	if c.IsDryRun {
 		return c.printSelection(ctx, connection)
@@ -55,6 +58,21 @@ func (c *deleteCommand) checkHolds(ctx context.Context, connection *client.Clien
 		return fmt.Errorf("delete the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
 	}
 	return nil
+}
+
+// checkRetention keeps a slide from losing only its older tiles. The shards decide in any case, so a failed
+// listing, as without the verb list, is no error.
+func (c *deleteCommand) checkRetention(ctx context.Context, connection *client.Client) (denial error) {
+	bucket, _ := connection.GetBucket(ctx, c.Bucket)
+	if retention := bucket.Policy.Retention; retention != 0 {
+		_ = c.visitTiles(ctx, connection, func(info client.Info) bool {
+			if end := info.ModifiedAt.Add(retention); end.After(time.Now()) {
+				denial = fmt.Errorf("%w: %q is protected until %s; nothing was deleted", client.ErrRetention, info.Key, end.UTC().Format(time.RFC3339))
+			}
+			return denial == nil
+		})
+	}
+	return denial
 }
 
 func (c *deleteCommand) printSelection(ctx context.Context, connection *client.Client) error {

@@ -58,6 +58,7 @@ func TestRetentionThroughS3(t *testing.T) {
 	_, err = writer.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: slidesBucket, Key: aws.String("slide/0")})
 	requireStatus(http.StatusForbidden, "forbidden by the retention", err)
 	requireFailure(t, "forbidden by the retention", "delete", "--dir", directory, "--bucket", "slides", "--prefix", "slide/")
+	requireFailure(t, "is protected until", "delete", "--dir", directory, "--bucket", "slides", "--prefix", "slide", "--dry-run")
 	requireNoError(t, errors.Join(writer.putObject("slide/zarr.json", "first"), writer.putObject("slide/zarr.json", "other")))
 
 	requireStatus(http.StatusNotImplemented, "a shorter retention", putObjectLock(types.DefaultRetention{Mode: governance, Days: aws.Int32(1)}))
@@ -73,7 +74,7 @@ func TestRetentionThroughS3(t *testing.T) {
 	}
 	requireStatus(http.StatusForbidden, "is locked", putObjectLock(types.DefaultRetention{Mode: governance, Years: aws.Int32(10)}))
 	requireFailure(t, "cannot be shortened", newCommand("set", "--retention", "0", "--yes")...)
-	requireFailure(t, "confirm that with --yes", newCommand("set", "--retention", "100000h")...)
+	requireFailure(t, "confirm that with --yes", newCommand("set", "--retention", "11y")...)
 	requireSubstring(t, requireSuccess(t, newCommand("show")...), "3,653 days")
 	requireSubstring(t, requireSuccess(t, "audit", "--dir", directory, "--action", "set_bucket"), "is_locked")
 

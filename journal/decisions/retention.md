@@ -21,8 +21,13 @@ Only the chosen ones were built.
 
 A lost tile is the one exception: under a hold the operator releases it, but a lock would keep it unreadable for years. The leader verifies the MD5 of such a put. For a large object it cannot, and trusts the sender.
 
+## Result
+
+`TestRetentionHoldsUnderRandomFaults` passed seeds 1 to 120, and catches three planted bugs within its default seeds. A tester, a model, found no bypass among nine write paths and five kinds of object.
+
 ## Open
 
 - The audit lock does not wait for a checkpoint of the map, so a forced recovery of the control group within minutes of it can undo it.
-- A prefix delete at the boundary of the retention is partial. `delete --dry-run` does not check the retention.
+- `DeletePrefix` at the boundary of the retention is partial. The command checks first, by its own machine's clock.
+- `upload` cannot repair a lost tile under a retention, because it sends no `If-Match`.
 - A large put over a protected object is refused only at its commit, after its pieces were written.

@@ -2,6 +2,7 @@
 package bytesize
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -19,6 +20,10 @@ func (s *Size) UnmarshalText(text []byte) error {
 	// ParseBytes drops commas, so it would read "1,5TB" as 15 TB.
 	if err != nil || count > math.MaxInt64 || slices.Contains(text, ',') {
 		return fmt.Errorf("%q is not a size such as 512KiB, 16GiB or 600TB", text)
+	}
+	// Many settings take 0 for none.
+	if count == 0 && bytes.ContainsAny(text, "123456789") {
+		return fmt.Errorf("%q is less than one byte", text)
 	}
 	*s = Size(count)
 	return nil

@@ -24,6 +24,9 @@ type DeletionPolicy struct {
 	Version uint64 `json:"version,omitempty"`
 }
 
+// ConvertYearsToDays returns the most days that so many calendar years can have.
+func ConvertYearsToDays(years int) int { return 365*years + (years+3)/4 }
+
 // WithPolicies returns the holds together with the deletion policies of buckets, so that a shard puts both in force
 // at one position of its log.
 func (h *LegalHolds) WithPolicies(buckets map[string]Bucket) *LegalHolds {

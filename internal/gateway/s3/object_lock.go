@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
 )
 
 // The default retention of S3's object lock is the bucket's retention. The mode COMPLIANCE is a locked one.
@@ -39,9 +40,6 @@ var objectLockStructure = xmlStructure{
 	leaves:     []string{"ObjectLockEnabled", "Mode", "Days", "Years"},
 }
 
-// convertYearsToDays returns the most days that so many calendar years can have.
-func convertYearsToDays(years int) int { return 365*years + (years+3)/4 }
-
 // parseObjectLock returns a retention of 0 for a document without a rule.
 func parseObjectLock(body []byte) (retention time.Duration, isLocked bool, err error) {
 	var document objectLockConfiguration
@@ -66,7 +64,7 @@ func parseObjectLock(body []byte) (retention time.Duration, isLocked bool, err e
 		return 0, false, newBadRequest("InvalidRetentionPeriod",
 			"DefaultRetention must have Days from 1 to %d or Years from 1 to %d", maxExpirationDays, maxRetentionYears)
 	}
-	return time.Duration(rule.Days+convertYearsToDays(rule.Years)) * day, rule.Mode == complianceMode, nil
+	return time.Duration(rule.Days+clustermap.ConvertYearsToDays(rule.Years)) * day, rule.Mode == complianceMode, nil
 }
 
 // putObjectLock serves PutObjectLockConfiguration.
@@ -117,7 +115,7 @@ func (r *request) getObjectLock() error {
 	if bucket.Policy.IsLocked {
 		rule.Mode = complianceMode
 	}
-	if years := rule.Days / 365; convertYearsToDays(years) == rule.Days {
+	if years := rule.Days / 365; clustermap.ConvertYearsToDays(years) == rule.Days {
 		rule.Days, rule.Years = 0, years
 	}
 	return writeXML(r.exchange, document)

@@ -27,6 +27,7 @@ func RunCommandLine(grammar any) {
 		kong.Name("stripeseal"),
 		kong.Description("A distributed store for small image tiles, with low write amplification."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		durationMapper,
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	// The parser replaces invalid bytes, so the command would act on another key or path.
