@@ -33,8 +33,11 @@ without storing it once that bound exceeds an eighth of the base and its share o
 - Splits after the last seal made 76 shards on 24 MiB. Their smallest checkpoints took the space of a repair. A full cluster now starts no split.
 - A purge failed because one shard had spent the space on its parts of shared segments, and the other could not follow. A refused shard now waits for all holders, and may then use
   compaction's reserve. Only the last holder may use more, since a purge that grows would otherwise take the checkpoints' quota.
-  Still open: at 32 KiB chunks the padding of those parts grew 25.1 MB to 28.8 MB,
-  so a purge of 2% fails. Packing the parts of several segments into one stripe was not tried.
+  At 32 KiB chunks the padding of those parts grew 25.1 MB to 28.8 MB, so a purge of 2% failed. That made `TestRandomFullClusters` fail with some schedules.
+  I forced its seeds to split and purge. Merging the small stripes alone still failed 7 of 16: with partial keys, the packer made two stripes of tiles that fit in one,
+  so the merges repeated forever. With `PackAll`, 10 of 48 failed. Half of those were `ErrNodeFilled` on eight nodes, which the purge took as final. With that retried, 3 of 20 fail
+  (seeds 17 to 36): the merged stripes hold 1.91 bytes for each byte against 1.82, which still exceeds the 2% that are deleted. **Open.**
+  One more seed (19, with splits) had its puts refused as full at 82%, without a warning. Not traced.
 - A compaction of shared segments reclaimed 3.4 MB of dead tiles and freed 0.4 MB: small parts were stored with their whole 900-byte keys. They now get partial keys.
 
 ## Cost

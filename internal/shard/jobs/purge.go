@@ -43,6 +43,8 @@ type Purger struct {
 	sealer       *Sealer
 	splitter     *Splitter
 	requests     map[protocol.RequestID]*purgeProgress
+	// smallSegments is what mergeSmallSegments has yet to merge. Only the running purge uses it.
+	smallSegments []state.SegmentRecord
 }
 
 type purgeProgress struct {
@@ -217,8 +219,8 @@ func (p *Purger) purgeSegments(target purgeTarget, counts *protocol.PurgeCounts)
 	var evacuated []chunkstore.SegmentID
 	freedCount := 0
 	for _, candidate := range candidates {
-		isEvacuated, err := p.purgeSegment(candidate, target, p.relocator.rewriteSegments)
-		if errors.Is(err, chunkstore.ErrFull) {
+		isEvacuated, err := p.purgeSegment(candidate, target, p.newRewriter(false).rewriteSegments)
+		if isOutOfSpace(err) {
 			isEvacuated, err = p.purgeSegmentOnFullDisks(candidate, target, evacuated[freedCount:])
 			freedCount = len(evacuated)
 		}
@@ -228,6 +230,12 @@ func (p *Purger) purgeSegments(target purgeTarget, counts *protocol.PurgeCounts)
 		if isEvacuated {
 			evacuated = append(evacuated, candidate.Layout.ID)
 		}
+		if err := p.mergeSmallSegments(false); err != nil {
+			return err
+		}
+	}
+	if err := p.mergeSmallSegments(true); err != nil {
+		return err
 	}
 	counts.SegmentCount = len(evacuated)
 	return p.waitForFree(evacuated)

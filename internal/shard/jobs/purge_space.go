@@ -11,10 +11,16 @@ import (
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/stripe"
 )
 
 // purgeSpaceTimeout bounds the wait for the space to rewrite one segment.
 const purgeSpaceTimeout = 20 * time.Second
+
+// isOutOfSpace reports whether a rewrite has failed because disks are full.
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, chunkstore.ErrFull) || errors.Is(err, stripe.ErrNodeFilled)
+}
 
 // purgeSegmentOnFullDisks rewrites candidate into the reserves, once every shard has left the segments
 // that this one has evacuated. All shards purge the oldest segment first, so the one that is furthest behind never
@@ -30,8 +36,11 @@ func (p *Purger) purgeSegmentOnFullDisks(
 	}
 	for deadline := p.term.Now() + purgeSpaceTimeout; ; {
 		isEvacuated, err = p.purgeSegment(candidate, target, p.rewriteIntoReserve)
-		if !errors.Is(err, chunkstore.ErrFull) || p.term.Now() > deadline || p.term.Sleep(jobRetryDelay) != nil {
+		if !isOutOfSpace(err) || p.term.Now() > deadline || p.term.Sleep(jobRetryDelay) != nil {
 			return isEvacuated, err
+		}
+		if err := p.mergeSmallSegments(true); err != nil {
+			return false, err
 		}
 	}
 }
@@ -47,7 +56,7 @@ func (p *Purger) rewriteIntoReserve(records []state.SegmentRecord, cause device.
 	if counts[0] <= p.relocator.getLiveBytes(layout) {
 		cause = device.CausePressure
 	}
-	return (&relocator{environment: p.environment, usesReserve: true}).rewriteSegments(records, cause)
+	return p.newRewriter(true).rewriteSegments(records, cause)
 }
 
 // waitForOtherHolders returns once no shard has a live tile in those of the segments ids that others have sealed.

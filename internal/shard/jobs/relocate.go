@@ -36,6 +36,8 @@ type relocator struct {
 	*environment
 	// usesReserve gives rewritten stripes the urgency stripe.Reserved.
 	usesReserve bool
+	// onRewritten, unless nil, is called for each stripe that rewriteIntoStripes has committed.
+	onRewritten func(state.SegmentRecord)
 }
 
 // liveTile is a tile that is being stored in a new location.
@@ -92,6 +94,8 @@ type stripeLimits struct {
 	maxChunkSize      int
 	allowsSmallStripe bool
 	allowsTrailers    bool
+	// avoidsRest puts all remaining tiles in one stripe if they fit, whatever its padding.
+	avoidsRest bool
 }
 
 func newStripeLimits(geometry segment.Geometry, clusterMap *clustermap.Map) stripeLimits {
@@ -135,9 +139,14 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 		groups[groupIndex] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size + int(added.trailer.Size), Index: index})
 	}
 	for restBytes, restCount := sumSizes(tiles), len(tiles); restCount > 0 && !isEnough(restBytes, restCount); {
-		chosen := segment.Limits{
-			Geometry: limits.geometry, MaxChunkSize: limits.maxChunkSize, AllowsSmallStripe: limits.allowsSmallStripe,
-		}.PackStripe(groups)
+		packing := segment.Limits{Geometry: limits.geometry, MaxChunkSize: limits.maxChunkSize, AllowsSmallStripe: limits.allowsSmallStripe}
+		var chosen []segment.Tile
+		if limits.avoidsRest {
+			chosen = packing.PackAll(groups)
+		}
+		if len(chosen) == 0 {
+			chosen = packing.PackStripe(groups)
+		}
 		if len(chosen) == 0 {
 			break
 		}
@@ -255,6 +264,8 @@ func (r *relocator) writeStripes(tiles []*liveTile, cause device.Cause, urgency 
 	if err != nil {
 		return nil, tiles, err
 	}
+	// A purge rewrites segments that are almost wholly live, so a second stripe for the rest would make each grow.
+	limits.avoidsRest = r.onRewritten != nil
 	packed, rest := packStripes(tiles, limits, func(int, int) bool { return false })
 	// In staging, tiles that have long been sealed would not survive the loss of the SSDs.
 	if cause != device.CauseSeal {
@@ -354,7 +365,10 @@ func (r *relocator) getRewriteUrgency() stripe.Urgency {
 func (r *relocator) rewriteIntoStripes(tiles []*liveTile, cause device.Cause) ([]*liveTile, error) {
 	stripes, rest, err := r.writeStripes(tiles, cause, r.getRewriteUrgency())
 	for _, written := range stripes {
-		err = errors.Join(err, r.commitStripe(written, cause))
+		commitErr := r.commitStripe(written, cause)
+		if err = errors.Join(err, commitErr); commitErr == nil && r.onRewritten != nil {
+			r.onRewritten(written.record)
+		}
 	}
 	return rest, err
 }

@@ -59,6 +59,18 @@ func (l Limits) PackStripe(groups [][]Tile) []Tile {
 	return packer.packCandidates()
 }
 
+// PackAll returns all tiles of groups as one stripe, like PackStripe, or nil if they do not fit in one.
+func (l Limits) PackAll(groups [][]Tile) []Tile {
+	packer := newPacker(l)
+	for _, group := range groups {
+		packer.addGroup(group)
+	}
+	if len(packer.wholeGroups) < len(groups) || packer.getContentSize() > packer.capacity {
+		return nil
+	}
+	return packer.collectTiles(selection{prefixLength: len(packer.candidates)})
+}
+
 // packCandidates returns nil if the stripe exceeds maxPaddedAmplification, and has space for more candidates.
 func (p *packer) packCandidates() []Tile {
 	selected := p.chooseSelection()

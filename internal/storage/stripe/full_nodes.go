@@ -79,6 +79,9 @@ func (p *placement) separateFullNodes(width int) *placement {
 	return &placement{destinations: wereFull, racks: p.racks}
 }
 
+// ErrNodeFilled is the error of a stripe write that may succeed with a narrower stripe.
+var ErrNodeFilled = fmt.Errorf("%w: a node of the stripe has become full", ErrTooFewNodes)
+
 // explainFailure returns the error of a failed stripe write. It matches chunkstore.ErrFull, for which
 // shards refuse writes, only if no narrower stripe has space either.
 func (s *store) explainFailure(err error, cause device.Cause) error {
@@ -88,7 +91,7 @@ func (s *store) explainFailure(err error, cause device.Cause) error {
 	if _, geometryErr := s.ChooseGeometry(cause); geometryErr != nil {
 		return err
 	}
-	return fmt.Errorf("%w: a node of the stripe has become full", ErrTooFewNodes)
+	return ErrNodeFilled
 }
 
 // writeToFullNodes stores the chunks at positions in turn, and stops at the first that no node takes.

@@ -63,7 +63,10 @@ func (r *trial) listStoredItems(shards []clustermap.Shard) []storedItem {
 	for _, machine := range r.Machines {
 		if machine.IsRunning() && machine.Node != nil {
 			machines = append(machines, r.readContents(machine))
-			r.Require(machine.Node.Shards.VerifySegments())
+			// A node whose index fails runs until its own next read or write.
+			if err := machine.Node.Shards.VerifySegments(); !errors.Is(err, errInjected) {
+				r.Require(err)
+			}
 		}
 	}
 	items := []storedItem{r.findReplicas(machines, clustermap.ControlShard)}
