@@ -21,8 +21,7 @@ type Reader struct {
 	err      error
 	keys     tile.Range
 	blocks   blockCursor
-	// versions is nil until a version is read.
-	versions kv.Iterator
+	versions versionCursor
 	// hasRecord means that iterator is at a record. The reader is there too, unless isInBlock.
 	hasRecord, isInBlock bool
 	ignoresIndexedTiles  bool
@@ -64,12 +63,7 @@ func newReader(id clustermap.ShardID, iterator kv.Iterator, keys tile.Range) *Re
 }
 
 // close leaves the iterator of newReader open.
-func (r *Reader) close() error {
-	if r.versions != nil {
-		r.err = errors.Join(r.err, r.versions.Close())
-	}
-	return errors.Join(r.err, r.blocks.close())
-}
+func (r *Reader) close() error { return errors.Join(r.err, r.blocks.close(), r.versions.close()) }
 
 func (r *Reader) setRange(keys tile.Range) {
 	r.keys = keys

@@ -1,6 +1,7 @@
 package tileindex
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"math/bits"
@@ -84,51 +85,84 @@ func getVersionSpan(id clustermap.ShardID, keys tile.Range) kv.Span {
 	return getKindSpan(id, codec.VersionRecordKind, tile.GetVersionBound(keys.Start), tile.GetVersionBound(keys.End))
 }
 
-// scanVersions yields the versions of span.
-func (r *Reader) scanVersions(span kv.Span, yield func(*Record) bool) {
-	if r.versions == nil {
-		r.versions = r.iterator.Clone(span)
-	} else {
-		r.versions.SetSpan(span)
+// versionCursor is the position of a Reader among the versions. Most scans continue where the last one has ended, and
+// need no seek.
+type versionCursor struct {
+	// iterator is nil until a version is read.
+	iterator kv.Iterator
+	key      []byte
+	// With isPositioned, current is the first version that is not below from, or nil.
+	isPositioned bool
+	from         tile.RoutingKey
+	current      *Record
+}
+
+func (c *versionCursor) close() error {
+	if c.iterator == nil {
+		return nil
 	}
-	for isValid := r.versions.SeekGE(span.Start); isValid && r.err == nil; isValid = r.versions.Next() {
-		record := Record{Key: tile.RoutingKey(r.versions.Key()[codec.RecordKeyPrefixLength:])}
-		if r.err = record.decodeValue(r.versions.Value()); r.err != nil || !yield(&record) {
+	return c.iterator.Close()
+}
+
+// openVersions returns the cursor, and the stored form of the version key.
+func (r *Reader) openVersions(key tile.RoutingKey) (*versionCursor, []byte) {
+	c := &r.versions
+	if c.iterator == nil {
+		c.iterator, c.key = r.iterator.Clone(getVersionSpan(r.id, r.keys)), codec.GetRecordKey(r.id, codec.VersionRecordKind)
+	}
+	c.key = append(c.key[:codec.RecordKeyPrefixLength], key...)
+	return c, c.key
+}
+
+// moveVersionCursor follows a move of the iterator to the first version that is not below from.
+func (r *Reader) moveVersionCursor(from tile.RoutingKey, isValid bool) {
+	c := &r.versions
+	if c.isPositioned, c.from, c.current = true, from, nil; isValid {
+		found := &Record{Key: tile.RoutingKey(c.iterator.Key()[codec.RecordKeyPrefixLength:])}
+		if err := found.decodeValue(c.iterator.Value()); err != nil {
+			r.err = err
 			return
 		}
+		c.current = found
 	}
 }
 
-// VisitVersions yields the versions of the tiles in keys, which is not empty. Those of one tile are in the order of
-// their changes. The loop's body must read no other version.
+// VisitVersions yields the versions of the tiles in keys, which is within the reader's range. Those of one tile are in
+// the order of their changes. The loop's body must read no other version, and change none.
 func (r *Reader) VisitVersions(keys tile.Range) iter.Seq[*Record] {
-	return func(yield func(*Record) bool) { r.scanVersions(getVersionSpan(r.id, keys), yield) }
+	return r.VisitVersionsFrom(tile.GetVersionBound(keys.Start), keys)
 }
 
 // VisitVersionsFrom is VisitVersions without those below the version key start, which is of a tile in keys.
 func (r *Reader) VisitVersionsFrom(start tile.RoutingKey, keys tile.Range) iter.Seq[*Record] {
-	span := getKindSpan(r.id, codec.VersionRecordKind, start, tile.GetVersionBound(keys.End))
-	return func(yield func(*Record) bool) { r.scanVersions(span, yield) }
+	end := tile.GetVersionBound(keys.End)
+	return func(yield func(*Record) bool) {
+		c, storedKey := r.openVersions(start)
+		if !c.isPositioned || start < c.from || c.current != nil && c.current.Key < start {
+			r.moveVersionCursor(start, c.iterator.SeekGE(storedKey))
+		}
+		for c.current != nil && (end == "" || c.current.Key < end) && yield(c.current) {
+			r.moveVersionCursor(c.current.Key+"\x00", c.iterator.Next())
+		}
+	}
 }
 
 // FindVersionedKey returns the first key of a tile in keys that has a version.
 func (r *Reader) FindVersionedKey(keys tile.Range) (key tile.RoutingKey, isFound bool) {
-	if keys.Contains(keys.Start) {
-		for version := range r.VisitVersions(keys) {
-			return version.Key.GetTileKey(), true
-		}
+	for version := range r.VisitVersions(keys) {
+		return version.Key.GetTileKey(), true
 	}
 	return "", false
 }
 
 func (r *Reader) readVersion(key tile.RoutingKey) Record {
-	for version := range r.VisitVersionsFrom(key, tile.GetKeyRange(key.GetTileKey())) {
-		if version.Key == key {
-			return *version
-		}
-		break
+	c, storedKey := r.openVersions(key)
+	found := Record{Key: key}
+	c.isPositioned = false
+	if value, isFound := c.iterator.Find(storedKey); isFound {
+		r.err = cmp.Or(r.err, found.decodeValue(value))
 	}
-	return Record{Key: key}
+	return found
 }
 
 // PastState is the state that a key had at some time.
