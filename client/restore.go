@@ -37,12 +37,8 @@ type RetainedSlide = protocol.RetainedSlide
 func (c *Client) Restore(ctx context.Context, bucket string, selection Selection, asOf time.Time) (RestoreCounts, error) {
 	run := &restoreRun{client: c, arguments: protocol.RestoreArguments{AsOf: asOf.UnixMilli(), DefersMarkers: true}}
 	err := c.visitSelection(ctx, bucket, selection, run.restoreSlice)
-	// The put of a marker completes its slide, so it follows all other keys.
-	if run.arguments.DefersMarkers = false; err == nil {
-		err = c.runRequests(len(run.markers), func(index int) error {
-			keys := tile.GetKeyRange(tile.NewRoutingKey(bucket, run.markers[index]))
-			return c.visitSlice(ctx, newSelectionSlice(bucket, selection, keys), run.restoreSlice)
-		})
+	if err == nil {
+		err = run.completeSlides(ctx, bucket, selection)
 	}
 	if changedCount := run.counts.RestoredCount + run.counts.DeletedCount; err != nil && changedCount > 0 {
 		err = newPartialError(ctx, fmt.Sprintf("the restore stopped after %d tiles", changedCount), err)
@@ -62,10 +58,11 @@ type restoreRun struct {
 	client    *Client
 	arguments protocol.RestoreArguments
 
-	mutex   sync.Mutex
-	visit   func(RestoreChange)
-	counts  RestoreCounts
-	markers []string
+	mutex  sync.Mutex
+	visit  func(RestoreChange)
+	counts RestoreCounts
+	// deferredMarkers and changedSlideMarkers collect the fields of those names in the responses.
+	deferredMarkers, changedSlideMarkers []string
 }
 
 func (r *restoreRun) restoreSlice(ctx context.Context, shard clustermap.ShardID, slice protocol.SelectionSlice) (tile.RoutingKey, error) {
@@ -82,12 +79,36 @@ func (r *restoreRun) restoreSlice(ctx context.Context, shard clustermap.ShardID,
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.counts.Add(response.Counts)
-	r.markers = append(r.markers, response.DeferredMarkers...)
+	if !request.RepeatsMarker {
+		r.counts.Add(response.Counts)
+	}
+	r.deferredMarkers = append(r.deferredMarkers, response.DeferredMarkers...)
+	r.changedSlideMarkers = append(r.changedSlideMarkers, response.ChangedSlideMarkers...)
 	for _, change := range response.Changes {
 		r.visit(change)
 	}
 	return response.Next, nil
+}
+
+// completeSlides follows the restore of all other keys, because the put of a marker completes its slide. It restores the
+// deferred markers. If no key was left out, it also repeats the markers of the other slides that have changed.
+func (r *restoreRun) completeSlides(ctx context.Context, bucket string, selection Selection) error {
+	putMarkers := func(markers []string) error {
+		return r.client.runRequests(len(markers), func(index int) error {
+			keys := tile.GetKeyRange(tile.NewRoutingKey(bucket, markers[index]))
+			return r.client.visitSlice(ctx, newSelectionSlice(bucket, selection, keys), r.restoreSlice)
+		})
+	}
+	r.arguments.DefersMarkers = false
+	deferred := slices.Sorted(slices.Values(r.deferredMarkers))
+	if err := putMarkers(deferred); err != nil || r.counts.DeniedCount+r.counts.LostCount > 0 {
+		return err
+	}
+	r.arguments.RepeatsMarker = true
+	return putMarkers(slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(r.changedSlideMarkers))), func(marker string) bool {
+		_, isDeferred := slices.BinarySearch(deferred, marker)
+		return isDeferred
+	}))
 }
 
 // ListRetained returns the directories that have selected tiles which can be restored, in order. It needs the verb

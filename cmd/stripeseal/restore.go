@@ -17,12 +17,23 @@ import (
 // restoreTimeLayout is RFC 3339 with the milliseconds by which changes are dated.
 const restoreTimeLayout = "2006-01-02T15:04:05.000Z07:00"
 
+// restoreTime is a time flag whose error shows the expected form.
+type restoreTime struct{ time.Time }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *restoreTime) UnmarshalText(text []byte) error {
+	if t.Time.UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is not a date, a time and a zone in RFC 3339, such as 2031-05-04T09:30:00Z or 2031-05-04T11:30:00+02:00", text)
+	}
+	return nil
+}
+
 type restoreCommand struct {
 	prefixFlags
-	AsOf        time.Time `name:"as-of" xor:"mode" required:"" placeholder:"TIME" help:"The time whose state is restored, in RFC 3339, such as 2031-05-04T09:30:00Z. Keys that had no tile then are deleted."`
-	IsList      bool      `name:"list" xor:"mode" required:"" help:"List the slides that have deleted or overwritten tiles to restore."`
-	IsDryRun    bool      `name:"dry-run" help:"Print the keys that would change, and change nothing."`
-	IsConfirmed bool      `name:"yes" help:"Do not ask before --all restores the whole bucket."`
+	AsOf        restoreTime `name:"as-of" xor:"mode" required:"" placeholder:"TIME" help:"The time whose state is restored, in RFC 3339, such as 2031-05-04T09:30:00Z. Keys that had no tile then are deleted."`
+	IsList      bool        `name:"list" xor:"mode" required:"" help:"List the slides that have deleted or overwritten tiles to restore."`
+	IsDryRun    bool        `name:"dry-run" help:"Print the keys that would change, and change nothing."`
+	IsConfirmed bool        `name:"yes" help:"Do not ask before --all restores the whole bucket."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -44,16 +55,16 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return c.printPlan(ctx, connection)
 	}
 	if c.IsAll && !c.IsConfirmed {
-		if err := askConfirmation(ctx, fmt.Sprintf("--all undoes every change of the bucket %q after %s", c.Bucket, formatRestoreTime(c.AsOf)), c.Bucket); err != nil {
+		if err := askConfirmation(ctx, fmt.Sprintf("--all undoes every change of the bucket %q after %s", c.Bucket, formatRestoreTime(c.AsOf.Time)), c.Bucket); err != nil {
 			return err
 		}
 	}
-	counts, err := connection.Restore(ctx, c.Bucket, c.getSelection(), c.AsOf)
+	counts, err := connection.Restore(ctx, c.Bucket, c.getSelection(), c.AsOf.Time)
 	if err != nil {
 		return fmt.Errorf("restore the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
 	}
 	fmt.Printf("restored %d tiles and deleted %d with the prefix %q in the bucket %q, as of %s\n",
-		counts.RestoredCount, counts.DeletedCount, c.Prefix, c.Bucket, formatRestoreTime(c.AsOf))
+		counts.RestoredCount, counts.DeletedCount, c.Prefix, c.Bucket, formatRestoreTime(c.AsOf.Time))
 	if counts == (client.RestoreCounts{}) {
 		fmt.Println("note: no selected key differs from its state at that time; `restore --list` shows what was deleted, and when")
 	}
@@ -78,7 +89,7 @@ func checkRestoreCounts(counts client.RestoreCounts) error {
 
 func (c *restoreCommand) printPlan(ctx context.Context, connection *client.Client) error {
 	output := bufio.NewWriter(os.Stdout)
-	counts, err := connection.PlanRestore(ctx, c.Bucket, c.getSelection(), c.AsOf, func(change client.RestoreChange) {
+	counts, err := connection.PlanRestore(ctx, c.Bucket, c.getSelection(), c.AsOf.Time, func(change client.RestoreChange) {
 		fmt.Fprintf(output, "%s %q\n", change.Action, change.Key)
 	})
 	if err != nil {

@@ -26,6 +26,7 @@ func TestRestoreOfAnOverwrittenAndDeletedSlide(t *testing.T) {
 	requireSubstring(t, requireSuccess(t, newCommand("bucket", "set", "--undelete-period", "168h")...), "168h0m0s, or 7 days")
 	requireNoError(t, errors.Join(writer.putObject("case_files/0/0_0", "first"), writer.putObject("case-2_files/0/0_0", "other")))
 	requireFailure(t, "the earliest time", newCommand("restore", "--prefix", "case", "--as-of", "2020-01-01T00:00:00Z")...)
+	requireFailure(t, "such as 2031", newCommand("restore", "--prefix", "case", "--as-of", "2020-01-01")...)
 	requireFailure(t, "after the cluster time", newCommand("restore", "--prefix", "case", "--as-of", "2999-01-01T00:00:00Z")...)
 
 	requireNoError(t, errors.Join(writer.putObject("case_files/0/0_0", "second"), writer.putObject("case_files/0/0_1", "added")))

@@ -91,7 +91,7 @@ func (w restorer) restoreSlice(
 	if isKnown, err := w.term.Sequencer.FindAttemptOrRejection(precondition); isKnown || err != nil {
 		return nil, none, cmp.Or[error](err, errUnknownSliceEnd) // Sequencer.Refuse returns the result.
 	}
-	plan := &restorePlan{selectionScan: scan, asOf: request.AsOf, maxKeyCount: restoreSliceCount}
+	plan := &restorePlan{selectionScan: scan, asOf: request.AsOf, maxKeyCount: restoreSliceCount, repeatsMarker: request.RepeatsMarker}
 	if w.term.Sequencer.CountRefusals(precondition) >= maxRestoreRefusalCount {
 		plan.maxKeyCount = 1
 	}
@@ -99,6 +99,11 @@ func (w restorer) restoreSlice(
 	w.term.Sequencer.WaitForWrites(func(*sequencer.WritePrecondition) bool { return true })
 	if err := w.term.ReadInRange(sender.keys, func() error { return w.planRestore(sender, plan) }); err != nil {
 		return nil, none, err
+	}
+	if request.DefersMarkers {
+		if err := plan.findSlideMarkers(w.term.Index, sender.keys); err != nil {
+			return nil, none, err
+		}
 	}
 	holds, err := w.checkRestorable(sender, request)
 	if err != nil {
@@ -177,14 +182,21 @@ func (p *restorePlan) buildWrite(request *protocol.RestoreRequest, response *pro
 	write = &state.WriteOperation{ID: request.ID, Bucket: p.bucket, Versioning: &state.Versioning{}}
 	for index, size := 0, 0; index < len(p.steps); index++ {
 		step := &p.steps[index]
-		if size >= restoreSliceBytes || len(response.DeferredMarkers) == maxDeferredMarkerCount {
+		if size >= restoreSliceBytes || len(response.DeferredMarkers)+len(response.ChangedSlideMarkers) >= maxDeferredMarkerCount {
 			p.limitEnd(step.live.Key)
 			break
 		}
 		_, key := step.live.Key.Split()
 		_, isMarker := tileindex.GetCompletedSlide(step.live.Key)
 		mutation := protocol.Mutation{Kind: protocol.MutationDelete, Key: key}
+		if step.slideMarker != "" {
+			response.ChangedSlideMarkers = append(response.ChangedSlideMarkers, step.slideMarker)
+		}
 		switch action := step.getAction(); {
+		case p.repeatsMarker && (action != "" || !isMarker || !step.past.Exists):
+			continue
+		case p.repeatsMarker:
+			mutation.Kind, mutation.Info = protocol.MutationPut, step.past.Info
 		case action == "", action == protocol.RestoreLost:
 			addChange(response, step, action, request.IsDryRun)
 			continue

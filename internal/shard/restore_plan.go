@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"stripeseal/internal/base/tile"
@@ -108,13 +109,17 @@ type restorePlan struct {
 	asOf int64
 	// maxKeyCount bounds the keys that may have changed after asOf.
 	maxKeyCount int
-	steps       []restoreStep
+	// repeatsMarker is that of the request.
+	repeatsMarker bool
+	steps         []restoreStep
 }
 
 // restoreStep is a key that may have changed after asOf.
 type restoreStep struct {
 	live tileindex.Record
 	past tileindex.PastState
+	// slideMarker is set in the first step of a slide whose completion may need another put of that key.
+	slideMarker string
 }
 
 // listCandidates returns the sorted keys that have a version or a tile from after asOf.
@@ -144,7 +149,9 @@ func (p *restorePlan) listCandidates(index tileindex.Index) (candidates []tile.R
 	}
 	// The narrower bounds keep this reader from stepping over all deleted entries of a slide.
 	err = index.Read(p.keys, func(reader *tileindex.Reader) {
-		collectKeys(newLiveKeyFinder(reader), func(tile.RoutingKey) bool { return reader.GetEntry().Info.ModifiedAt > p.asOf })
+		collectKeys(newLiveKeyFinder(reader), func(tile.RoutingKey) bool {
+			return p.repeatsMarker || reader.GetEntry().Info.ModifiedAt > p.asOf
+		})
 	})
 	slices.Sort(candidates)
 	if candidates = slices.Compact(candidates); len(candidates) > p.maxKeyCount {
@@ -168,9 +175,45 @@ func (w restorer) planRestore(sender caller, plan *restorePlan) error {
 	}
 	return w.term.Index.Read(plan.keys, func(reader *tileindex.Reader) {
 		for index := range records {
-			plan.steps = append(plan.steps, restoreStep{records[index], reader.ResolveState(&records[index], plan.asOf)})
+			plan.steps = append(plan.steps, restoreStep{live: records[index], past: reader.ResolveState(&records[index], plan.asOf)})
 		}
 	})
+}
+
+// findSlideMarkers sets the slideMarker of steps. shardKeys is the shard's range.
+func (p *restorePlan) findSlideMarkers(index tileindex.Index, shardKeys tile.Range) error {
+	var previous tile.RoutingKey
+	err := index.ReadSlides(shardKeys, func(slides *tileindex.SlideReader) {
+		for position := range p.steps {
+			step := &p.steps[position]
+			locality := step.live.Key.GetLocality()
+			_, directory := locality.Split()
+			if locality == previous || directory == "" || !p.selection.ContainsPrefix(directory) {
+				continue
+			}
+			previous = locality
+			slide, _ := slides.GetSlide(locality)
+			isSpanning := !shardKeys.Contains(locality) || !shardKeys.Contains(tile.GetPrefixEnd(locality))
+			if isSpanning || slide.Completion != (tileindex.Stamp{}) && (!slide.IsComplete() || p.changesSlide(position)) {
+				step.slideMarker = directory + tileindex.CompletionMarker
+			}
+		}
+	})
+	if errors.Is(err, tileindex.ErrSlidesUnknown) {
+		return nil
+	}
+	return err
+}
+
+// changesSlide reports whether a step of the slide of steps[first] has an action.
+func (p *restorePlan) changesSlide(first int) bool {
+	keys := tileindex.GetLocalityRange(p.steps[first].live.Key.GetLocality())
+	for index := first; index < len(p.steps) && keys.Contains(p.steps[index].live.Key); index++ {
+		if p.steps[index].getAction() != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // getAction returns "" if the key has its past state. It does not compare contents, whose digests a client can forge.

@@ -43,3 +43,8 @@ func (s Selection) MatchRoutingKey(bucket string, key RoutingKey) (isSelected bo
 	}
 	return false, GetKeyRange(key).End
 }
+
+// ContainsPrefix reports whether every key that starts with prefix is selected.
+func (s Selection) ContainsPrefix(prefix string) bool {
+	return s.IsPartial && strings.HasPrefix(prefix, s.Prefix) || Scope(s.Prefix).ContainsPrefix(prefix)
+}

@@ -163,7 +163,7 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 	if current.AuditLogBytes != nil {
 		output.writeGauge("cluster_audit_log_bytes", "Size of the audit log.", float64(*current.AuditLogBytes))
 	}
-	output.writeGauge("cluster_live_bytes", "Contents of live and retained tiles.", float64(current.LiveBytes))
+	output.writeGauge("cluster_live_bytes", "Contents of live tiles.", float64(current.LiveBytes))
 	output.writeGauge("cluster_retained_bytes", "Contents of deleted and overwritten tiles that can be restored.", float64(current.RetainedBytes))
 	output.writeGauge("cluster_staged_bytes", "Contents of tiles that are not sealed yet.", float64(current.StagedBytes))
 	output.writeGauge("cluster_dead_bytes", "Contents of deleted tiles that are not reclaimed yet.", float64(current.DeadBytes))

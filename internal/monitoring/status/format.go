@@ -92,7 +92,7 @@ func (s *Status) printTraffic(table io.Writer) {
 	printRow(table, s.HasDeviceTotals, "Capacity bytes written", "%v", s.CapacityBytesWritten)
 	printRow(table, s.HasDeviceTotals, "SSD bytes written", "%v", s.SSDBytesWritten)
 	fmt.Fprintf(table, "Amplification:\tcapacity disks %s, SSDs %s\n", FormatRatio(s.CapacityAmplification), FormatRatio(s.SSDAmplification))
-	printRow(table, s.HasTileTotals, "Dead bytes", "%v (%s of sealed tiles)", bytesize.Size(s.DeadBytes), FormatPercent(s.DeadBytes, s.DeadBytes+s.LiveBytes-s.StagedBytes))
+	printRow(table, s.HasTileTotals, "Dead bytes", "%v (%s of sealed tiles)", bytesize.Size(s.DeadBytes), FormatPercent(s.DeadBytes, s.DeadBytes+s.LiveBytes+s.RetainedBytes-s.StagedBytes))
 }
 
 // PrintSummary writes the output of `stripeseal status`.
@@ -116,7 +116,7 @@ func (s *Status) PrintSummary(output io.Writer) error {
 	if s.RetainedTileCount == 0 {
 		printRow(table, s.HasTileTotals, "Tiles", "%s in %v, of which %v staged", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes), bytesize.Size(s.StagedBytes))
 	} else {
-		printRow(table, s.HasTileTotals, "Tiles", "%s in %v", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes-s.RetainedBytes))
+		printRow(table, s.HasTileTotals, "Tiles", "%s in %v", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes))
 		printRow(table, s.HasTileTotals, "Retained", "%s deleted or overwritten tiles in %v", humanize.Comma(s.RetainedTileCount), bytesize.Size(s.RetainedBytes))
 		printRow(table, s.HasTileTotals, "Staged", "%v of both", bytesize.Size(s.StagedBytes))
 	}

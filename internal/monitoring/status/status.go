@@ -95,8 +95,8 @@ type Status struct {
 	// SlideRecordCount counts each slide once for each shard that has tiles of it. It is nil unless every shard knows
 	// its slides.
 	SlideRecordCount *int64 `json:"slide_record_count"`
-	// RetainedTileCount and RetainedBytes are the deleted and overwritten tiles that can be restored. LiveBytes includes
-	// them, and TileCount does not.
+	// RetainedTileCount and RetainedBytes are the deleted and overwritten tiles that can be restored. TileCount and
+	// LiveBytes leave them out, and StagedBytes does not.
 	RetainedTileCount int64 `json:"retained_tile_count"`
 	RetainedBytes     int64 `json:"retained_bytes"`
 	// SlideIndexTileCount is the tiles whose entries a slide index has replaced.

@@ -163,7 +163,7 @@ func (s *Status) addReport(report leaderReport) {
 	s.LogicalBytesSealed += report.LogicalBytesSealed
 	s.TileCount += report.TileCount
 	s.SlideIndexTileCount += report.SlideIndexTileCount
-	s.LiveBytes += report.LiveBytes
+	s.LiveBytes += report.LiveBytes - report.RetainedBytes
 	s.RetainedTileCount, s.RetainedBytes = s.RetainedTileCount+report.RetainedTileCount, s.RetainedBytes+report.RetainedBytes
 	s.DeadBytes += report.DeadBytes
 	s.StagedBytes += report.StagedBytes

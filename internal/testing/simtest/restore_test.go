@@ -261,31 +261,45 @@ func TestRestoresDuringSplits(t *testing.T) {
 	}
 }
 
-func TestRestoreCompletesASlideThatSpansShards(t *testing.T) {
-	runWithUndeletePeriod(t, 1, time.Hour, 150, func(h *slideHistory) {
+func TestRestoreCompletesItsSlide(t *testing.T) {
+	for name, splitTileCount := range map[string]int64{"one shard": 0, "several shards": 150} {
+		t.Run(name, func(t *testing.T) {
+			runWithUndeletePeriod(t, 1, time.Hour, splitTileCount, runSlideCompletion(splitTileCount > 0))
+		})
+	}
+}
+
+func runSlideCompletion(isSpanning bool) func(h *slideHistory) {
+	return func(h *slideHistory) {
 		h.putSlide(400)
 		// The marker is not the last key of its slide.
-		marker, last := h.name+"_files/_SUCCESS", h.name+"_files/zarr.json"
-		for _, key := range []string{last, marker} {
+		for _, key := range []string{h.name + "_files/zarr.json", h.name + "_files/_SUCCESS"} {
 			h.tiles[key] = modelTile{}
 			h.Require(getError(h.sender.client.Put(background, undeleteBucket, client.Tile{Key: key})))
 		}
 		h.Sleep(10 * time.Second)
 		intact := h.getLastSnapshot()
-		h.deleteAll()
-		h.requireRestore(intact, &client.RestoreCounts{RestoredCount: 403})
-		records, current, shards := h.verifySlideRecords(), h.findNewestMap(), map[clustermap.ShardID]bool{}
-		for key := range h.tiles {
-			if slide := records.findSlide(current, undeleteBucket, key); strings.Contains(key, "_files/") && !slide.IsComplete() {
-				h.Fatalf("the part of the slide with %s is not complete: %+v", key, slide)
-			} else if slide != nil {
+		for _, deleted := range []struct {
+			prefix    string
+			tileCount int
+		}{{"_files/12/0_", 50}, {"_files/", 402}, {"_files/12/7_", 50}} {
+			h.deletePrefix(background, h.name+deleted.prefix)
+			h.requireRestore(intact, &client.RestoreCounts{RestoredCount: deleted.tileCount})
+			records, current, shards := h.verifySlideRecords(), h.findNewestMap(), map[clustermap.ShardID]bool{}
+			for key := range h.tiles {
+				if !strings.Contains(key, "_files/") {
+					continue
+				}
+				if slide := records.findSlide(current, undeleteBucket, key); !slide.IsComplete() {
+					h.Fatalf("after the restore of %s, the part of the slide with %s is not complete: %+v", deleted.prefix, key, slide)
+				}
 				shards[current.FindShard(tile.NewRoutingKey(undeleteBucket, key)).ID] = true
 			}
+			if len(shards) > 1 != isSpanning {
+				h.Fatalf("the slide is in %d shards", len(shards))
+			}
 		}
-		if len(shards) < 2 {
-			h.Fatalf("the slide is in %d shards, expected several", len(shards))
-		}
-	})
+	}
 }
 
 func TestRetainedTilesSurviveTheLossOfAllSSDs(t *testing.T) {

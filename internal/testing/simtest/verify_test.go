@@ -161,6 +161,8 @@ func (r *trial) findStorageProblem(liveBytes int64) error {
 	case current.LiveBytes != liveBytes:
 		r.checkHistory()
 		return fmt.Errorf("live_bytes is %d, but the tiles have %d bytes", current.LiveBytes, liveBytes)
+	case current.RetainedTileCount > 0:
+		return fmt.Errorf("%d tiles are retained", current.RetainedTileCount)
 	case liveBytes == 0 && current.SegmentCount > 0:
 		return fmt.Errorf("%d segments remain without a tile", current.SegmentCount)
 	}

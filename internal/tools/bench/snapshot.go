@@ -69,7 +69,7 @@ func (s *Snapshot) hasAllShards() bool {
 func (s *Snapshot) getSpace() Space {
 	return Space{
 		LiveBytes: s.status.LiveBytes, StagedBytes: s.status.StagedBytes, DeadBytes: s.status.DeadBytes,
-		DeadShare:   divide(s.status.DeadBytes, s.status.DeadBytes+s.status.LiveBytes-s.status.StagedBytes),
+		DeadShare:   divide(s.status.DeadBytes, s.status.DeadBytes+s.status.LiveBytes+s.status.RetainedBytes-s.status.StagedBytes),
 		StoredBytes: s.status.StoredBytes, PaddingBytes: s.status.PaddingBytes, AllocatedBytes: s.allocatedBytes,
 	}
 }

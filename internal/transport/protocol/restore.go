@@ -44,6 +44,8 @@ type RestoreArguments struct {
 	IsDryRun bool  `cbor:"3,keyasint,omitempty"`
 	// DefersMarkers returns the completion markers that need a put, in place of restoring them.
 	DefersMarkers bool `cbor:"4,keyasint,omitempty"`
+	// RepeatsMarker only puts the marker at Slice.Start again, if that has its past state.
+	RepeatsMarker bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Encode returns the request's slices.
@@ -112,6 +114,8 @@ type RestoreResponse struct {
 	Counts RestoreCounts   `cbor:"2,keyasint"`
 	// DeferredMarkers has keys, which Counts leaves out.
 	DeferredMarkers []string `cbor:"3,keyasint,omitempty"`
+	// ChangedSlideMarkers has the marker keys of wholly selected slides that have changed after AsOf, and may be incomplete.
+	ChangedSlideMarkers []string `cbor:"5,keyasint,omitempty"`
 	// Changes is set only by a dry run.
 	Changes []RestoreChange `cbor:"4,keyasint,omitempty"`
 }
