@@ -18,6 +18,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -80,6 +81,23 @@ func (Real) WallTime() time.Time { return time.Now() }
 // Random implements Scheduler.
 func (Real) Random() uint64 { return rand.Uint64() }
 
+// stoppedTimers saves a timed wait three allocations.
+var stoppedTimers sync.Pool
+
+func startTimer(timeout time.Duration) *time.Timer {
+	timer, isPooled := stoppedTimers.Get().(*time.Timer)
+	if !isPooled {
+		return time.NewTimer(timeout)
+	}
+	timer.Reset(timeout)
+	return timer
+}
+
+func releaseTimer(timer *time.Timer) {
+	timer.Stop()
+	stoppedTimers.Put(timer)
+}
+
 type channelSignal chan struct{}
 
 func (s channelSignal) Notify() {
@@ -97,8 +115,8 @@ func (s channelSignal) Wait(ctx context.Context, timeout time.Duration) bool {
 	}
 	var expired <-chan time.Time
 	if timeout != Forever {
-		timer := time.NewTimer(timeout)
-		defer timer.Stop()
+		timer := startTimer(timeout)
+		defer releaseTimer(timer)
 		expired = timer.C
 	} else if ctx.Done() == nil {
 		<-s

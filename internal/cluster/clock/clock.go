@@ -42,6 +42,8 @@ type Clock struct {
 	verified    *atomic.Pointer[verifiedOffset]
 	roundSignal sched.Signal
 	peerClocks  peerClocks
+	// sampleSignal follows a change of peerClocks.samplerWakesAt.
+	sampleSignal sched.Signal
 
 	mutex sync.Mutex
 	// nextEstimate is set and replaced when current changes.
@@ -79,7 +81,9 @@ type Reading struct {
 func Start(config Config) *Clock {
 	c := &Clock{config: config, roundSignal: config.Scheduler.NewSignal(), nextEstimate: &sched.Event{}}
 	c.verified = &config.Server.verified
+	c.sampleSignal = config.Scheduler.NewSignal()
 	config.Scheduler.Go(c.runRounds)
+	config.Scheduler.Go(c.runSampler)
 	return c
 }
 

@@ -22,16 +22,11 @@ const (
 	DriftDivisor = 1000
 	// A confirmation waits up to resampleTimeout for new samples.
 	resampleTimeout = 250 * time.Millisecond
-	// After a burst of sampleBurstCount samples, a peer gives one every minSampleInterval.
-	sampleBurstCount  = 8
-	minSampleInterval = 4 * time.Millisecond
 	// From maxSampleCount samples of a peer on, two are at least their age divided by sampleAgeDivisor apart.
 	maxSampleCount   = 24000
 	sampleAgeDivisor = 1000
 	// baseSampleCount is the number of samples next to a time that are compared, because one may have been slow.
 	baseSampleCount = 2
-	// eventPeerCount is the number of responsive peers that RequestSamples calls. One of them is redundant.
-	eventPeerCount = wrongClockCount + 1
 )
 
 // peerSample says that a peer's clock showed wallTime between two local times.
@@ -45,7 +40,8 @@ type peerClock struct {
 	requestedAt time.Duration
 	// rateLimitAt is the earliest start that the rate limit allowed for that call.
 	rateLimitAt time.Duration
-	isSampling  bool
+	// isSampling is set from startSample to the end of the call, and isQueued until its start.
+	isSampling, isQueued bool
 	// needsSample means that RequestSamples was called after the start of the running call.
 	needsSample bool
 	// hasFailed means that the last such call has failed, and no sample was added since.
@@ -107,6 +103,8 @@ type peerClocks struct {
 	// lastSentAt is the latest sentAt of any sample.
 	lastSentAt atomic.Int64
 	events     eventState
+	// samplerWakesAt is the earliest requestedAt of a queued call. It is 0 before the sampler has first run.
+	samplerWakesAt time.Duration
 }
 
 func (c *peerClocks) addSample(address string, sample peerSample) {
@@ -152,50 +150,6 @@ func (c *Clock) confirmBound(limit time.Duration, getBound func(*peerClock) time
 			return bound
 		}
 		callEnded.Wait(context.Background(), scheduler, remainingTime)
-	}
-}
-
-// sampleEventPeers calls eventPeerCount responsive peers. It requires the mutex.
-func (c *Clock) sampleEventPeers(now time.Duration) {
-	responsiveCount := 0
-	for _, peer := range c.peerClocks.peers {
-		isTimeoutElapsed := now-peer.requestedAt >= resampleTimeout
-		if !peer.hasFailed && (!peer.isSampling || !isTimeoutElapsed) {
-			responsiveCount++
-		}
-		if peer.isSampling {
-			peer.needsSample = peer.needsSample || peer.requestedAt <= now
-		} else if !peer.hasFailed || isTimeoutElapsed {
-			c.startSample(peer)
-		}
-		if responsiveCount == eventPeerCount {
-			return
-		}
-	}
-}
-
-// startSample requires the mutex.
-func (c *Clock) startSample(peer *peerClock) {
-	peer.isSampling, peer.needsSample = true, false
-	now := c.config.Scheduler.Now()
-	peer.rateLimitAt = max(peer.rateLimitAt, now-sampleBurstCount*minSampleInterval) + minSampleInterval
-	peer.requestedAt = max(now, peer.rateLimitAt)
-	c.config.Scheduler.Go(func() { c.sampleAgain(peer) })
-}
-
-func (c *Clock) sampleAgain(peer *peerClock) {
-	if delay := peer.requestedAt - c.config.Scheduler.Now(); delay > 0 {
-		sched.Sleep(c.config.Scheduler, delay)
-	}
-	_, _, _, err := readPeerClock(&c.config, peer.address, &c.peerClocks)
-	c.peerClocks.mutex.Lock()
-	defer c.peerClocks.mutex.Unlock()
-	if peer.isSampling, peer.hasFailed = false, err != nil; peer.needsSample {
-		c.startSample(peer)
-	}
-	if c.peerClocks.callEnded != nil {
-		c.peerClocks.callEnded.Set()
-		c.peerClocks.callEnded = nil
 	}
 }
 

@@ -41,6 +41,7 @@ func Serve(server rpc.Server, scheduler sched.Scheduler) *Server {
 		}
 		return response, nil
 	})
+	serveSamples(server, scheduler)
 	return s
 }
 

@@ -23,7 +23,8 @@ type leaderWatch struct {
 	mutex        sync.Mutex
 	lastNumber   uint64
 	runningCount int
-	isWatching   bool
+	// isWatching is set while the watch is in the router's watchQueue, or has a task.
+	isWatching bool
 	// precedingNumbers has, for an address, the last write that had started when its node was found not to lead.
 	precedingNumbers map[string]uint64
 }
@@ -47,9 +48,63 @@ func (r *Router) watchLeader(shard clustermap.ShardID) watchedWrite {
 	watch.runningCount++
 	if !watch.isWatching {
 		watch.isWatching = true
-		r.scheduler.Go(func() { r.runLeaderWatch(shard, watch) })
+		r.queueWatch(queuedWatch{watch, shard, r.scheduler.Now() + leaderWatchInterval})
 	}
 	return watchedWrite{watch, watch.lastNumber}
+}
+
+// watchQueue has the watches in their first interval, oldest first. Most end within it, and so need no task or timer of their own.
+type watchQueue struct {
+	mutex     sync.Mutex
+	watches   []queuedWatch
+	isRunning bool
+}
+
+type queuedWatch struct {
+	*leaderWatch
+	shard clustermap.ShardID
+	dueAt time.Duration
+}
+
+func (r *Router) queueWatch(added queuedWatch) {
+	queue := &r.watchQueue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.watches = append(queue.watches, added); !queue.isRunning {
+		queue.isRunning = true
+		r.scheduler.Go(r.runWatchQueue)
+	}
+}
+
+// takeOldest ends runWatchQueue if there is no watch.
+func (q *watchQueue) takeOldest() (oldest queuedWatch, isFound bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isRunning = len(q.watches) > 0; q.isRunning {
+		oldest, q.watches = q.watches[0], q.watches[1:]
+	}
+	return oldest, q.isRunning
+}
+
+func (r *Router) runWatchQueue() {
+	for watch, isFound := r.watchQueue.takeOldest(); isFound; watch, isFound = r.watchQueue.takeOldest() {
+		_, isWatching := watch.continueIfRunning()
+		if delay := watch.dueAt - r.scheduler.Now(); isWatching && delay > 0 {
+			sched.Sleep(r.scheduler, delay)
+			_, isWatching = watch.continueIfRunning()
+		}
+		if isWatching {
+			r.scheduler.Go(func() { r.runLeaderWatch(watch.shard, watch.leaderWatch) })
+		}
+	}
+}
+
+// continueIfRunning ends the watch unless a write is running.
+func (w *leaderWatch) continueIfRunning() (lastNumber uint64, isWatching bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isWatching = w.runningCount > 0
+	return w.lastNumber, w.isWatching
 }
 
 func (w watchedWrite) endWrite() {
@@ -70,12 +125,8 @@ func (w watchedWrite) precedesTerm(address string) bool {
 
 // runLeaderWatch asks the replicas at most once for each write, and only while the shard has no leader that answers.
 func (r *Router) runLeaderWatch(shard clustermap.ShardID, watch *leaderWatch) {
-	for askedNumber := uint64(0); ; {
-		sched.Sleep(r.scheduler, leaderWatchInterval)
-		watch.mutex.Lock()
-		lastNumber, isWatching := watch.lastNumber, watch.runningCount > 0
-		watch.isWatching = isWatching
-		watch.mutex.Unlock()
+	for askedNumber := uint64(0); ; sched.Sleep(r.scheduler, leaderWatchInterval) {
+		lastNumber, isWatching := watch.continueIfRunning()
 		if !isWatching {
 			return
 		}

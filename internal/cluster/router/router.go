@@ -66,6 +66,7 @@ type Router struct {
 	invocationNumber atomic.Uint32
 	// leaderWatches maps a clustermap.ShardID to a *leaderWatch.
 	leaderWatches sync.Map
+	watchQueue    watchQueue
 	// writeDetectors is indexed by CallerTiming.ClientHash.
 	writeDetectors [1 << 8]rounds.Detector
 

@@ -18,7 +18,7 @@ func TestFastClockWithSlowPeersDoesNotHideDelete(t *testing.T) {
 			r.Sleep(2 * minCallerTimeout)
 			r.Require(r.observer.deleteTiles(background, key))
 			r.onStep = func(step simcluster.Step) {
-				if step.Machine == leader && step.Method == rpc.MethodReadClock {
+				if step.Machine == leader && (step.Method == rpc.MethodReadClock || step.Method == rpc.MethodSampleClock) {
 					r.Sleep(sampleDelay)
 				}
 			}

@@ -91,6 +91,7 @@ const (
 	MethodAnnounce          = Method(105)  // announcement -> []announcement
 	MethodReadClock         = Method(109)  // nothing -> clockResponse
 	MethodCheckLevel        = Method(111)  // levelRequest -> nothing
+	MethodSampleClock       = Method(239)  // nothing -> the wall time in microseconds, as 8 bytes and not as JSON
 )
 
 // Package node and the monitoring packages: 112 to 127, and 240 to 259. They are JSON.
