@@ -236,7 +236,9 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	attachGateway(running)
 	renewals.serve()
 	if os.Getenv("GOMAXPROCS") == "" {
-		adaptThreadCount(running)
+		if err := adaptThreadCount(running); err != nil {
+			return err
+		}
 	}
 	select {}
 }

@@ -7,31 +7,31 @@ import (
 	"syscall"
 	"time"
 
+	"stripeseal/internal/base/processors"
 	"stripeseal/internal/transport/rpc"
 )
 
-// With spare threads, the Go scheduler wakes one for nearly every request, which adds half to the
-// cost of a cached read. A node that serves many small requests therefore gives up the threads that it
-// does not need. Writes need some for their syncs and background jobs, and bulk transfers all for their copies.
-// See journal/decisions/cached-reads.md and journal/decisions/proposal-rounds.md.
+// With spare threads, the Go scheduler wakes one for nearly every request, which adds half to the cost of a cached
+// read. A node that serves small requests therefore keeps only the threads that it needs active, and a few in a
+// processors.Reserve for its syncs and background jobs. Bulk transfers need all threads for their copies.
+// See journal/decisions/cached-reads.md and journal/decisions/processor-reserve.md.
 const (
 	threadInterval = 100 * time.Millisecond
-	minThreadCount = 2
-	// maxThreadUtilization is the share of its threads' time from which a node takes more.
+	// minThreadCount is the least number of active and reserved threads together.
+	minThreadCount = 4
+	// A node takes more threads from maxThreadUtilization of their time, or with less than minIdleCPU cores left.
 	maxThreadUtilization = 0.93
-	// targetThreadUtilization is the highest share that a reduction may lead to.
+	minIdleCPU           = 0.15
+	// A reduction leaves at most targetThreadUtilization, and at least targetIdleCPU.
 	targetThreadUtilization = 0.85
-	// The same load takes CPU time in proportion to this power of the thread count, as measured for 2 to 6.
-	threadCostExponent = 0.4
-	// Below minReducedCPU cores of load, wakeups are not worth saving. A reduction lasts down to half of it.
-	minReducedCPU = 0.5
-	// From minWriteRate, in bytes a second to all devices or about 50 puts, the next two replace
-	// minThreadCount and minReducedCPU. The lone write of a small checkpoint stays below it.
-	// From maxReducedWriteRate, a node keeps all threads.
-	minWriteRate          = 1 << 20
-	minWritingThreadCount = 4
-	minWritingReducedCPU  = 1
-	maxReducedWriteRate   = 80 << 20
+	targetIdleCPU           = 0.25
+	// The same load takes CPU time in proportion to this power of the thread count, up to maxCostlyThreadCount.
+	threadCostExponent   = 0.4
+	maxCostlyThreadCount = 6
+	// Below minReducedCPU cores of load, the reserve's timer would cost more than it saves. A reduction lasts down to half of it.
+	minReducedCPU = 0.15
+	// From maxReducedWriteRate, in bytes a second to all devices, a node keeps all threads.
+	maxReducedWriteRate = 80 << 20
 	// maxReducedCopyRate is in bytes a second of large responses. Its threads would wait for each other
 	// well below maxThreadUtilization. See journal/decisions/large-objects.md.
 	maxReducedCopyRate = 100 << 20
@@ -40,32 +40,38 @@ const (
 	writeIntervalCount = 4
 )
 
-// chooseThreadCount takes the cores that the process has used in the last interval, which ran with
-// current threads, the highest recent rate of its device writes, and its rate of large responses.
+// chooseThreadCount returns the number of active threads. It takes the cores that the process has used in the last interval,
+// which ran with current threads, the highest recent rate of its device writes, and its rate of large responses.
 func chooseThreadCount(current, limit int, usedCPU, writeRate, copyRate float64) int {
-	count, minCPU := minThreadCount, minReducedCPU
-	if writeRate > minWriteRate {
-		count, minCPU = min(minWritingThreadCount, limit), minWritingReducedCPU
-	}
 	switch {
-	case writeRate > maxReducedWriteRate, copyRate > maxReducedCopyRate, usedCPU < minCPU/2, usedCPU < minCPU && current == limit:
+	case writeRate > maxReducedWriteRate, copyRate > maxReducedCopyRate, usedCPU < minReducedCPU/2, usedCPU < minReducedCPU && current == limit:
 		return limit
-	case usedCPU > maxThreadUtilization*float64(current):
-		return min(max(current*3/2, count), limit)
+	case usedCPU > min(maxThreadUtilization*float64(current), float64(current)-minIdleCPU):
+		return min(max(current*3/2, int(usedCPU+targetIdleCPU)+1), limit)
 	}
-	for count < current && usedCPU*math.Pow(float64(count)/float64(current), threadCostExponent) > targetThreadUtilization*float64(count) {
-		count++
+	count := 1
+	for ; count < current; count++ {
+		expectedCPU := usedCPU * math.Pow(min(float64(count)/float64(min(current, maxCostlyThreadCount)), 1), threadCostExponent)
+		if expectedCPU <= min(targetThreadUtilization*float64(count), float64(count)-targetIdleCPU) {
+			break
+		}
 	}
 	return count
 }
 
-// adaptThreadCount keeps GOMAXPROCS between minThreadCount and its present value, and never returns
-// unless they are equal.
-func adaptThreadCount(running *Node) {
+// adaptThreadCount keeps the active threads between 1 and the present GOMAXPROCS. Unless that is 1, it returns only an error.
+func adaptThreadCount(running *Node) error {
 	limit := runtime.GOMAXPROCS(0)
+	if limit == 1 {
+		return nil
+	}
+	reserve, err := processors.NewReserve()
+	if err != nil {
+		return err
+	}
 	previous := sampleUsage(running)
 	var writeRates [writeIntervalCount]float64
-	for current := limit; limit > minThreadCount; {
+	for current := limit; ; {
 		time.Sleep(threadInterval)
 		usage := sampleUsage(running)
 		elapsed := usage.time.Sub(previous.time).Seconds()
@@ -75,7 +81,9 @@ func adaptThreadCount(running *Node) {
 		chosen := chooseThreadCount(current, limit, (usage.cpuTime-previous.cpuTime).Seconds()/elapsed, slices.Max(writeRates[:]), copyRate)
 		if previous = usage; chosen != current {
 			current = chosen
-			runtime.GOMAXPROCS(current)
+			totalCount := min(max(current, minThreadCount), limit)
+			runtime.GOMAXPROCS(totalCount)
+			reserve.SetCount(totalCount - current)
 		}
 	}
 }

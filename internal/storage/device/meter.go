@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/base/processors"
 	"stripeseal/internal/base/sched"
 )
 
@@ -32,6 +33,7 @@ type meter struct {
 	// startedReadCount and finishedReadCount exclude probes.
 	startedReadCount, finishedReadCount atomic.Int64
 	latencies                           [operationCount]latencyWindow
+	systemCalls                         [operationCount]processors.BlockingCalls
 	// onWrite and onRead may be nil.
 	onWrite, onRead func()
 
@@ -114,7 +116,7 @@ func (m *meter) admit(scheduler sched.Scheduler, io request, perform func() erro
 	if m.throttle != ThrottleNone {
 		completion = m.reserveDevice(scheduler.Now(), io)
 	}
-	if err := perform(); err != nil {
+	if err := m.systemCalls[io.operation].Run(perform); err != nil {
 		return err
 	}
 	if io.operation == OperationRead {

@@ -1,0 +1,42 @@
+# A reserve of processors
+
+## Problem
+
+At the peak share a node uses about half a core, in thousands of short events a second. While a Go processor is idle, the scheduler wakes a thread for nearly every goroutine
+that becomes ready. That was 16 to 23% of a profile, and the rest ran on cold caches. The earlier rule (`node/threads.go`) never went below four threads with writes,
+because two background jobs on two threads had raised the put p99 to 795 ms ([write latency](write-latency.md)).
+
+## Options
+
+The peak mix through S3 with TLS, on throttled RAM-backed nodes. The variants of one row ran at the same time. CPU is in µs for each operation.
+
+| Machine | Six threads | Two | One | Reserve |
+|---|---|---|---|---|
+| Shared, load average 160, 5 nodes | 574; put p99 37 ms | 473; 52 ms | 399; 120 ms | |
+| The same, 125 | | | 439 | Never released: 443. Released as a whole: 488. |
+| Otherwise idle and slower, 8 nodes, three runs | 1,105, 1,104, 1,113; 25, 19, 20 ms | | 699, 701, 712; 73, 59, 56 ms | Released as a whole: 882, 857, 858; 31, 24, 22 ms |
+| Shared, 89, 5 nodes | 630; 20 ms | | | **Released one by one: 461; 25 ms**, with the clock change below |
+
+| Design | Verdict |
+|---|---|
+| `GOMAXPROCS(1)`, raised by each background job | Rejected on paper. The call stops the world, and waits for a running collection. Any long task without that call would stall the node for 10 ms at a time. |
+| One event loop with coroutines (design 9) | Not built. It saves the same wakeups, but every blocking call of Pebble and the devices would have to leave the loop. |
+| Goroutines that hold the spare processors in a raw `futex` call | Chosen. The scheduler finds no idle processor, so it wakes no thread. Held without a break, it costs what one thread does. |
+| All are released at once, for at least 40 ms | They were held for only 35 to 47% of the time. |
+| Profile-guided optimization, from a profile of the peak mix | 914, 893, 897 against 956, 888, 899 µs. No gain, and a build takes four times the CPU. Not kept. |
+
+The first holder wakes every millisecond. If no socket was read meanwhile, and at every fourth check anyway, it writes to an `eventfd` that a goroutine awaits. A late answer is the delay that a request would have had,
+whatever its cause, and releases one processor. The processor is held again after 5 ms, at a check that finds another one idle.
+
+The runtime's monitor thread now sleeps for 10 ms at a time, because it never sees an idle process. That saves two system calls for each operation, but it takes a processor back from a system call only that late.
+A device whose last call took 0.1 ms therefore releases a processor before the next one. The first limit was 0.5 ms. The syncs of a real disk then held the only processor, and four closed-loop
+connections made 1,496 and 1,566 PUTs a second against 2,014 and 2,147. With 0.1 ms they made 1,934 and 894 against 1,774 and 797, on a busier machine.
+
+## Cost
+
+One thread queues what several would run in parallel: the put p50 rose by 2 ms in each comparison.
+
+## Tasks and timers for each put
+
+Two features started a task and a timer for nearly every put. The samples of [clock confirmation](clock-confirmation.md) were JSON calls, about 9% of a profile. They are now binary and inline, and one task starts them.
+A gateway's watch of a shard's leader slept for 25 ms after each put, under 1%. The watches now share a queue. Neither change was measured alone.
