@@ -44,8 +44,8 @@ func TestQuotaThroughS3(t *testing.T) {
 	requireNoError(t, errors.Join(err, writer.putObject("source", "copied")))
 	requireFailure(t, "no setting is given", newCommand("set")...)
 	requireFailure(t, "the quota is -1", newCommand("set", "--quota-tiles=-1")...)
-	requireSuccess(t, newCommand("set", "--quota", "4MiB")...)
-	requireSubstring(t, requireSuccess(t, newCommand("set", "--quota-tiles", "1000")...), "4.0 MiB and 1,000 tiles")
+	requireSuccess(t, newCommand("set", "--quota", "8MiB")...)
+	requireSubstring(t, requireSuccess(t, newCommand("set", "--quota-tiles", "1000")...), "8.0 MiB and 1,000 tiles")
 
 	key := aws.String("multipart")
 	uploadPart := func(upload *s3.CreateMultipartUploadOutput, number int32) (*s3.UploadPartOutput, error) {
@@ -63,7 +63,7 @@ func TestQuotaThroughS3(t *testing.T) {
 	}
 	aborted, err := writer.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: slidesBucket, Key: key})
 	requireNoError(t, errors.Join(err, caseWrites["large"](writer, "slide/first", "first")))
-	waitForState(true)
+	waitForState(true) // Only together with the part of the open upload.
 
 	for _, name := range []string{"put", "large", "tar"} {
 		requireRefusal(name, caseWrites[name](writer, "slide/"+name, "other"))
@@ -72,7 +72,7 @@ func TestQuotaThroughS3(t *testing.T) {
 	_, err = uploadPart(aborted, 1)
 	requireRefusal("part", err)
 	requireRefusal("completion", completeUpload())
-	requireSubstring(t, requireSuccess(t, "status", "--dir", directory), `bucket "slides" uses 125% of its quota`)
+	requireSubstring(t, requireSuccess(t, "status", "--dir", directory), `bucket "slides" uses 112% of its quota`)
 	_, err = writer.AbortMultipartUpload(t.Context(), &s3.AbortMultipartUploadInput{Bucket: slidesBucket, Key: key, UploadId: aborted.UploadId})
 	requireNoError(t, err)
 	listed, err := writer.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: slidesBucket})

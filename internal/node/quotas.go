@@ -33,8 +33,10 @@ func (n *Node) handleGetQuotaUsage(_ string, buckets []string) (quotaUsage, erro
 		}
 	}
 	for _, bucket := range buckets {
-		if found, hasTiles := all[bucket]; hasTiles {
-			usage.Buckets[bucket] = found
+		for _, name := range [...]string{bucket, bucket + tile.PiecesSuffix} {
+			if found, hasTiles := all[name]; hasTiles {
+				usage.Buckets[name] = found
+			}
 		}
 	}
 	return usage, nil
@@ -72,7 +74,7 @@ func (n *Node) findChangedQuotaStates(current *clustermap.Map) map[string]cluste
 	for _, name := range names {
 		bucket := current.Buckets[name]
 		// An incomplete sum is a lower bound. It can show that a quota is reached, but not the opposite.
-		isReached := bucket.Quota.GetUsedRatio(usage[name].Bytes, usage[name].TileCount) >= 1
+		isReached := bucket.Quota.GetUsedRatio(usage.GetQuotaBytes(name), usage[name].TileCount) >= 1
 		if isReached != bucket.IsQuotaReached && (isReached || isComplete) {
 			bucket.IsQuotaReached = isReached
 			changed[name] = bucket

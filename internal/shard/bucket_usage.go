@@ -37,6 +37,12 @@ func (u UsageByBucket) Add(bucket string, usage BucketUsage) {
 	u[bucket] = BucketUsage{TileCount: u[bucket].TileCount + usage.TileCount, Bytes: u[bucket].Bytes + usage.Bytes}
 }
 
+// GetQuotaBytes returns what counts toward the quota of bucket: its objects, and the pieces that none of them refers to.
+// Over some of the shards, it is a lower bound.
+func (u UsageByBucket) GetQuotaBytes(bucket string) int64 {
+	return u[bucket].Bytes + u[bucket+tile.PiecesSuffix].Bytes
+}
+
 // AddUsage adds the usage of a shard to sum. It returns false unless this node leads the shard, and has
 // counted exactly keys.
 func (s *Service) AddUsage(sum UsageByBucket, id clustermap.ShardID, keys tile.Range) bool {
@@ -51,7 +57,9 @@ func (s *Service) AddUsage(sum UsageByBucket, id clustermap.ShardID, keys tile.R
 	}
 	uploadBytes := hosted.state.GetTotals().LiveBytes - hosted.state.GetTotals().Versions.Bytes
 	for bucket, usage := range hosted.state.VisitUsage {
-		uploadBytes -= usage.Bytes
+		if !tile.IsInternalBucket(bucket) {
+			uploadBytes -= usage.Bytes
+		}
 		sum.Add(bucket, BucketUsage{TileCount: usage.TileCount, Bytes: usage.Bytes})
 	}
 	sum.Add(UploadUsageName, BucketUsage{TileCount: 1, Bytes: uploadBytes})

@@ -13,7 +13,11 @@ One site could fill the cluster for all, and a backup job needed `admin`, with w
 `status` already sums usage, but only after a report of every node, and only if every shard answers. A quota must work with a shard down, so it has its own small call.
 An incomplete sum is a lower bound: it may set the flag, and never clears it. A node's part is dropped whole if it repeats a shard or has an old range.
 
-Left: the parts of open multipart uploads are not counted, because shards keep no usage of internal buckets by owner. A site can exceed its quota with them until they are swept.
+Open uploads count too, since a site could otherwise fill the cluster with parts. Shards count each bucket's pieces, minus the sizes in its manifests. With the objects' bytes, each shard's
+term is then what it stores, so an incomplete sum stays a lower bound. A first version changed the stored usage at level 2 too, which a golden test rightly refused. The price is a recount of the shards with large objects at each start before the finalization, and that a deleted large object counts until its pieces are freed.
+Listing the parts of all open uploads every 2 s needs no new state, but grows with the uploads, and misses replaced parts.
+
+Left: retained tiles do not count, so a site can fill the cluster by overwrites in a bucket with an undelete period.
 The cost at 600 nodes (300 small calls a second on one node) is computed, not measured.
 
 ## The verb

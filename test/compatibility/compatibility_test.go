@@ -143,6 +143,7 @@ func verifyUsage(t *testing.T, cluster *localcluster.Cluster) {
 			expected.Bytes += int64(len(getTile(index, getVersion(index)).Data))
 		}
 	}
+	expected.QuotaBytes = expected.Bytes
 	var buckets []status.Bucket
 	for deadline := time.Now().Add(time.Minute); buckets == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		buckets = clustertest.WaitForHealth(t, cluster, status.HealthOK, time.Minute).Buckets

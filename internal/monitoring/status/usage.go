@@ -37,6 +37,8 @@ type Bucket struct {
 	Name string `json:"name"`
 	shard.BucketUsage
 	Quota clustermap.Quota `json:"quota,omitzero"`
+	// QuotaBytes is Bytes with the open uploads, and the deleted large objects that are not freed yet.
+	QuotaBytes int64 `json:"quota_used_bytes"`
 }
 
 // usageTarget is a node, and the ranges of the shards that it has reported to lead.
@@ -127,7 +129,7 @@ func (c *collector) addUsage(ctx context.Context, summary *Status, observed *vie
 	}
 	summary.Buckets = make([]Bucket, 0, len(observed.clusterMap.Buckets))
 	for _, name := range slices.Sorted(maps.Keys(observed.clusterMap.Buckets)) {
-		bucket := Bucket{Name: name, BucketUsage: sum[name], Quota: observed.clusterMap.Buckets[name].Quota}
+		bucket := Bucket{Name: name, BucketUsage: sum[name], Quota: observed.clusterMap.Buckets[name].Quota, QuotaBytes: sum.GetQuotaBytes(name)}
 		summary.Buckets = append(summary.Buckets, bucket)
 		if ratio := bucket.GetQuotaRatio(); ratio >= quotaWarningRatio {
 			summary.addWarning("bucket %q uses %d%% of its quota of %v; puts are refused from 100%%", name, int(100*ratio), bucket.Quota)
@@ -136,7 +138,7 @@ func (c *collector) addUsage(ctx context.Context, summary *Status, observed *vie
 }
 
 // GetQuotaRatio returns the used share of the quota, or 0 without one.
-func (b Bucket) GetQuotaRatio() float64 { return b.Quota.GetUsedRatio(b.Bytes, b.TileCount) }
+func (b Bucket) GetQuotaRatio() float64 { return b.Quota.GetUsedRatio(b.QuotaBytes, b.TileCount) }
 
 // ListLargestBuckets returns the first of Buckets by size.
 func (s *Status) ListLargestBuckets() []Bucket {

@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 
 	"stripeseal/internal/base/tile"
@@ -20,6 +22,9 @@ const (
 )
 
 // BucketUsage is the objects of one bucket in one shard. A large object counts in the shard of its key.
+//
+// Under the name of a bucket's pieces, Bytes is those pieces minus what its large objects take of them. One shard's may be
+// negative. Their sum is what no object refers to: open uploads, and objects that are deleted but not freed yet.
 type BucketUsage struct {
 	TileCount, Bytes, StagedBytes int64
 }
@@ -35,6 +40,8 @@ type usageTable struct {
 	changed    []*bucketCounter
 	// hasStaleRecords means that the stored records must be deleted first.
 	hasStaleRecords bool
+	// storesPieces means that the counters of pieces have records, which needs feature level 3.
+	storesPieces bool
 }
 
 type bucketCounter struct {
@@ -49,21 +56,24 @@ func (t *usageTable) addEntry(key tile.RoutingKey, entry *tileindex.Entry, sign 
 	if entry.Location.IsStaged() {
 		added.StagedBytes = sign * int64(entry.Info.Size)
 	}
-	t.addUsage(key, added)
+	bucket, _ := key.Split()
+	t.addUsage(bucket, added)
+	if referencedBytes := added.Bytes - sign*int64(entry.Info.Size); referencedBytes != 0 && !tile.IsInternalBucket(bucket) {
+		t.addUsage(bucket+tile.PiecesSuffix, BucketUsage{TileCount: sign, Bytes: -referencedBytes})
+	}
 }
 
 func (t *usageTable) subtractBlock(block *tileindex.LoadedBlock) {
 	// The cursor of a complete table is empty.
 	if t.isComplete || t.cursor != "" {
 		totals := block.SumTiles(tile.Range{End: t.cursor})
-		t.addUsage(block.LastKey, BucketUsage{TileCount: -totals.TileCount, Bytes: -totals.Bytes})
+		bucket, _ := block.LastKey.Split()
+		t.addUsage(bucket, BucketUsage{TileCount: -totals.TileCount, Bytes: -totals.Bytes})
 	}
 }
 
-// addUsage adds to the bucket of key.
-func (t *usageTable) addUsage(key tile.RoutingKey, added BucketUsage) {
-	bucket, _ := key.Split()
-	if tile.IsInternalBucket(bucket) {
+func (t *usageTable) addUsage(bucket string, added BucketUsage) {
+	if strings.HasSuffix(bucket, tile.UploadsSuffix) {
 		return
 	}
 	counter := t.buckets[bucket]
@@ -71,13 +81,23 @@ func (t *usageTable) addUsage(key tile.RoutingKey, added BucketUsage) {
 		counter = &bucketCounter{name: strings.Clone(bucket)}
 		t.buckets[counter.name] = counter
 	}
-	t.objectCount += added.TileCount
+	t.countObjects(bucket, added.TileCount)
 	counter.TileCount += added.TileCount
 	counter.Bytes += added.Bytes
 	counter.StagedBytes += added.StagedBytes
+	t.markChanged(counter)
+}
+
+func (t *usageTable) markChanged(counter *bucketCounter) {
 	if !counter.isChanged {
 		counter.isChanged = true
 		t.changed = append(t.changed, counter)
+	}
+}
+
+func (t *usageTable) countObjects(bucket string, tileCount int64) {
+	if !tile.IsInternalBucket(bucket) {
+		t.objectCount += tileCount
 	}
 }
 
@@ -103,12 +123,20 @@ func (c *applyContext) storeBucketUsage() {
 		usage.hasStaleRecords = false
 		c.batch.DeleteSpan(c.getUsageSpan())
 	}
+	if c.hasLevel3 && !usage.storesPieces {
+		usage.storesPieces = true
+		for _, name := range slices.Sorted(maps.Keys(usage.buckets)) {
+			usage.markChanged(usage.buckets[name])
+		}
+	}
 	for _, counter := range usage.changed {
 		counter.isChanged = false
 		key := append(headerKey, counter.name...) //nolint:gocritic // The batch copies it.
 		if counter.TileCount == 0 {
 			delete(usage.buckets, counter.name)
 			c.batch.Delete(key)
+			continue
+		} else if !usage.storesPieces && tile.IsInternalBucket(counter.name) {
 			continue
 		}
 		c.buffer = wire.AppendUvarint(append(c.buffer[:0], codec.RecordVersion1), counter.TileCount)
@@ -118,6 +146,9 @@ func (c *applyContext) storeBucketUsage() {
 	usage.changed = usage.changed[:0]
 	// The cursor is a tile's key, which a purge must erase. So a restart repeats an incomplete count.
 	c.buffer = c.totals.appendUsageStamp(wire.AppendBool(append(c.buffer[:0], codec.RecordVersion1), usage.isComplete))
+	if usage.storesPieces {
+		c.buffer = wire.AppendBool(c.buffer, true)
+	}
 	c.batch.Set(headerKey, c.buffer)
 }
 
@@ -139,18 +170,29 @@ func (m *Machine) loadBucketUsage() error {
 		name := string(iterator.Key()[codec.RecordKeyPrefixLength:])
 		err = codec.DecodeRecord(codec.BucketUsageRecordKind, iterator.Value(), func(reader *wire.Reader) {
 			if name == "" {
-				m.usage.isComplete = reader.Bool() && bytes.Equal(reader.Rest(), m.totals.appendUsageStamp(nil))
+				wasComplete := reader.Bool()
+				rest, isCurrent := bytes.CutPrefix(reader.Rest(), m.totals.appendUsageStamp(nil))
+				m.usage.isComplete, m.usage.storesPieces = wasComplete && isCurrent, len(rest) > 0
 				return
 			}
 			stored := BucketUsage{TileCount: int64(reader.Uvarint()), Bytes: int64(reader.Uvarint()), StagedBytes: int64(reader.Uvarint())}
 			m.usage.buckets[name] = &bucketCounter{BucketUsage: stored, name: name}
-			m.usage.objectCount += stored.TileCount
+			m.usage.countObjects(name, stored.TileCount)
 		})
 	}
-	if !m.usage.isComplete {
+	if !m.usage.isComplete || !m.usage.storesPieces && m.mayHaveLargeObjects() {
 		m.usage = usageTable{buckets: map[string]*bucketCounter{}, isComplete: m.totals.TileCount == 0, hasStaleRecords: hasRecord}
 	}
 	return errors.Join(err, iterator.Close())
+}
+
+// mayHaveLargeObjects reports whether the totals differ from the buckets' usage, as they do with a piece or a manifest.
+func (m *Machine) mayHaveLargeObjects() bool {
+	var objectBytes int64
+	for _, counter := range m.usage.buckets {
+		objectBytes += counter.Bytes
+	}
+	return m.usage.objectCount != m.totals.TileCount || objectBytes != m.totals.LiveBytes
 }
 
 // CountUsage counts the next slice of the index, and reports whether the usage is complete. It may be

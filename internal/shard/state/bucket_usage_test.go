@@ -8,7 +8,9 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/storage/kv"
 	"stripeseal/internal/transport/protocol"
 )
@@ -94,6 +96,30 @@ func TestUsageIsCountedAgainAfterAReleaseThatKeepsNone(t *testing.T) {
 		}
 	}
 	model.checkUsage()
+	model.reload()
+	model.checkUsage()
+}
+
+func TestPiecesAreCountedAgainUntilTheirUsageIsStored(t *testing.T) {
+	const pieces = "slides" + tile.PiecesSuffix
+	filled := &filledShard{Machine: NewMachine(sched.Real{}, kv.NewMemory().Attach(sched.Real{}), clustermap.Shard{ID: 1})}
+	model := &usageModel{filledShard: filled, t: t, sizes: map[[2]string]int{{pieces, "piece"}: 100}}
+	model.reload()
+	applyCommand := func(version byte, operation Operation, payloadSize int) {
+		command := AppendOperation(AppendCommandHeader(nil, version, protocol.Fence{Term: 1}), operation.Append(wire.AppendUvarint(nil, payloadSize)))
+		index := model.totals.AppliedIndex + 1
+		entry := replication.Entry{Index: index, Command: command, Payload: replication.PayloadRef{Index: index, Size: payloadSize}}
+		_, err := model.Apply([]replication.Entry{entry}, model.store.NewBatch(), nil)
+		model.requireNoError(err)
+	}
+	applyCommand(framedCommandVersion, &WriteOperation{Bucket: pieces, Mutations: []protocol.Mutation{{Key: "piece", Info: tile.Info{Size: 100}}}}, 100)
+	model.checkUsage()
+	if model.reload(); model.GetView().IsUsageComplete() {
+		t.Fatal("at feature level 2, the usage is complete without its pieces")
+	}
+	_, err := model.CountUsage()
+	model.requireNoError(err)
+	applyCommand(level3CommandVersion, &MapVersionOperation{Version: 1}, 0)
 	model.reload()
 	model.checkUsage()
 }

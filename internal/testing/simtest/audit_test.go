@@ -187,7 +187,7 @@ func checkPurgeOfAuditedNames(t *testing.T, level clustermap.Level) {
 func TestBucketUsageIsSummedOverManyNodes(t *testing.T) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{NodeCount: 40, ShardCount: 40}, func(r *trial) {
-		expected := []status.Bucket{{Name: "other", BucketUsage: shard.BucketUsage{TileCount: 400, Bytes: 400 * 401 / 2}}, {Name: simcluster.Bucket}}
+		expected := []status.Bucket{{Name: "other", BucketUsage: shard.BucketUsage{TileCount: 400, Bytes: 400 * 401 / 2}, QuotaBytes: 400 * 401 / 2}, {Name: simcluster.Bucket}}
 		r.Require(r.observer.client.CreateBucket(background, "other"))
 		tiles := make([]client.Tile, 400)
 		for index := range tiles {

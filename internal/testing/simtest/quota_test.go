@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -102,6 +104,40 @@ func TestQuotaStopsAndResumesPuts(t *testing.T) {
 		requireRefusal()
 		r.Require(errors.Join(r.setTileQuota(background, 2*quota), putTile(quota+1)))
 		r.verifyCluster()
+	})
+}
+
+func TestQuotaCountsAnUploadOnceFromItsFirstPart(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{ShardCount: 4}, func(r *trial) {
+		const partSize, maxTableSize = 1 << 20, 1 << 10
+		owner := r.observer.client
+		requireUsage := func(expected int64) {
+			r.T.Helper()
+			r.WaitForStatus(fmt.Sprint("quota_used_bytes of ", expected), time.Minute, func(current *status.Status) bool {
+				return len(current.Buckets) > 0 && current.Buckets[0].QuotaBytes >= expected && current.Buckets[0].QuotaBytes <= expected+maxTableSize
+			})
+		}
+		uploadPart := func(key string) (string, client.Part) {
+			uploadID, err := owner.CreateUpload(background, simcluster.Bucket, key, client.Attributes{})
+			r.Require(err)
+			part, err := owner.UploadPart(background, simcluster.Bucket, uploadID, 1, client.Object{Key: key, Content: bytes.NewReader(make([]byte, partSize))})
+			r.Require(err)
+			return uploadID, part
+		}
+		r.Require(owner.SetBucketSettings(background, simcluster.Bucket, client.BucketSettings{QuotaBytes: new(int64(2 * partSize))}))
+		uploadID, part := uploadPart("completed")
+		r.Require(getError(owner.CompleteUpload(background, simcluster.Bucket, "completed", uploadID, []client.Part{part}, client.Attributes{}, client.Condition{})))
+		requireUsage(partSize)
+		uploadPart("open")
+		r.restartWithClockOffset(0)
+		requireUsage(2 * partSize)
+		r.Sleep(maxQuotaDelay)
+		if err := getError(owner.Put(background, simcluster.Bucket, r.newTile("slide/0", 100))); !errors.Is(err, client.ErrQuotaExceeded) {
+			r.Fatalf("the put returned %v, expected ErrQuotaExceeded", err)
+		}
+		r.Require(owner.Delete(background, simcluster.Bucket, "completed"))
+		requireUsage(partSize)
 	})
 }
 
