@@ -173,11 +173,27 @@ func (w restorer) planRestore(sender caller, plan *restorePlan) error {
 	if err != nil {
 		return err
 	}
-	return w.term.Index.Read(plan.keys, func(reader *tileindex.Reader) {
+	err = w.term.Index.Read(plan.keys, func(reader *tileindex.Reader) {
 		for index := range records {
 			plan.steps = append(plan.steps, restoreStep{live: records[index], past: reader.ResolveState(&records[index], plan.asOf)})
 		}
 	})
+	return cmp.Or(err, w.markLostStates(plan.steps))
+}
+
+// markLostStates sets IsLost for the contents that their stripes can no longer decode.
+func (w restorer) markLostStates(steps []restoreStep) error {
+	items := make([]protocol.Item, len(steps))
+	for index := range steps {
+		if past := &steps[index].past; past.Location.IsSealed() {
+			items[index] = newItem("", tileindex.Entry{Location: past.Location, Info: past.Info})
+		}
+	}
+	err := w.jobs.MarkLostItems(items)
+	for index := range items {
+		steps[index].past.IsLost = steps[index].past.IsLost || items[index].IsLost()
+	}
+	return err
 }
 
 // findSlideMarkers sets the slideMarker of steps. shardKeys is the shard's range.

@@ -27,8 +27,8 @@ type chunkTracker struct {
 	notedIndex uint64
 	// removedChunks has the chunks that have left their layouts during the running survey. It is nil without one.
 	removedChunks map[locatedChunk]bool
-	// unsalvageableBytes is the live bytes that a broken segment had when a tile was last found on its lost chunks.
-	unsalvageableBytes map[chunkstore.SegmentID]int
+	// failedSalvages is the state of a broken segment when a tile was last found on its lost chunks.
+	failedSalvages map[chunkstore.SegmentID]salvageAttempt
 	// unreferencedCopies has the intact chunks that orphan sweeps have found at positions whose chunk is not confirmed.
 	unreferencedCopies map[chunkstore.SegmentID][]stripe.ChunkCopy
 	backoffs           map[chunkstore.SegmentID]segmentBackoff
@@ -36,7 +36,7 @@ type chunkTracker struct {
 
 func newChunkTracker(e *environment) *chunkTracker {
 	return &chunkTracker{
-		environment: e, nodes: map[clustermap.NodeID]*nodePresence{}, unsalvageableBytes: map[chunkstore.SegmentID]int{},
+		environment: e, nodes: map[clustermap.NodeID]*nodePresence{}, failedSalvages: map[chunkstore.SegmentID]salvageAttempt{},
 		unreferencedCopies: map[chunkstore.SegmentID][]stripe.ChunkCopy{}, backoffs: map[chunkstore.SegmentID]segmentBackoff{},
 	}
 }
@@ -66,7 +66,7 @@ func (c *chunkTracker) noteLayoutChanges(changes []state.LayoutChange) {
 			c.getNodePresence(added.node).setPresence(added.id, chunkPresence{})
 		}
 		if change.After == nil {
-			delete(c.unsalvageableBytes, change.Before.ID)
+			delete(c.failedSalvages, change.Before.ID)
 			delete(c.unreferencedCopies, change.Before.ID)
 			delete(c.backoffs, change.Before.ID)
 		}

@@ -13,12 +13,21 @@ import (
 // salvageDelay is the time without a delete after which a broken segment's tiles are looked up again.
 const salvageDelay = 2 * time.Second
 
+// salvageAttempt changes when a tile of a segment is deleted. A retained tile stays in its live bytes.
+type salvageAttempt struct {
+	liveBytes    int
+	lastDeleteAt time.Duration
+}
+
 // scheduleSalvage moves the tiles out of a segment that has lost the chunks at positions, which exceed its parity. It waits until
 // none of them is on those chunks: until then the chunks may return, or an operator has yet to replace the unreadable tiles.
 // The caller holds the runner's lock.
 func (r *repairer) scheduleSalvage(holder *state.Segment, lostPositions []int) {
-	id, liveBytes := holder.Layout.ID, holder.LiveBytes
-	if liveBytes == 0 || r.chunks.unsalvageableBytes[id] == liveBytes || r.term.Now()-holder.LastDeleteAt < salvageDelay ||
+	id, attempt := holder.Layout.ID, salvageAttempt{liveBytes: holder.LiveBytes}
+	if r.state.GetTotals().Versions.Count > 0 {
+		attempt.lastDeleteAt = holder.LastDeleteAt
+	}
+	if holder.LiveBytes == 0 || r.chunks.failedSalvages[id] == attempt || r.term.Now()-holder.LastDeleteAt < salvageDelay ||
 		r.chunks.getBackoff(id) > 0 || !r.runner.canStart(jobRepair) {
 		return
 	}
@@ -43,7 +52,7 @@ func (r *repairer) scheduleSalvage(holder *state.Segment, lostPositions []int) {
 		return r.relocator.rewriteTiles([]segmentTiles{{records[0].Layout, tiles}}, device.CauseRepair)
 	}, finish: func(error) {
 		if hasLostTile {
-			r.chunks.unsalvageableBytes[id] = liveBytes
+			r.chunks.failedSalvages[id] = attempt
 		}
 	}})
 }
@@ -51,6 +60,7 @@ func (r *repairer) scheduleSalvage(holder *state.Segment, lostPositions []int) {
 // listIntactTiles scans the index, because the segment's directory may be lost. It stops at the first tile on a missing chunk.
 func (r *repairer) listIntactTiles(record state.SegmentRecord, broken *brokenSegment) (tiles []*liveTile, hasLostTile bool, err error) {
 	keys := tile.Range{Start: record.FirstKey, End: record.LastKey + "\x00"}
+	hasLostVersion := false
 	err = r.term.Index.Read(keys, func(index *tileindex.Reader) {
 		for isValid := index.Seek(keys.Start); isValid && !hasLostTile; isValid = index.Next() {
 			key := index.GetKey()
@@ -64,10 +74,14 @@ func (r *repairer) listIntactTiles(record state.SegmentRecord, broken *brokenSeg
 		}
 		isMember := func(location tileindex.Location) bool { return location.Segment == record.Layout.ID }
 		for _, retained := range findRetainedTiles(index, []tile.Range{keys}, isMember) {
-			hasLostTile = hasLostTile || broken.hasLostRange(retained.source.Offset, retained.size)
-			tiles = append(tiles, retained)
+			// A lost tile that is retained must not keep the others without redundancy for the undelete period.
+			if broken.hasLostRange(retained.source.Offset, retained.size) {
+				hasLostVersion = true
+			} else {
+				tiles = append(tiles, retained)
+			}
 		}
 	})
 	slices.SortFunc(tiles, func(a, b *liveTile) int { return a.source.Offset - b.source.Offset })
-	return tiles, hasLostTile, err
+	return tiles, hasLostTile || hasLostVersion && len(tiles) == 0, err
 }

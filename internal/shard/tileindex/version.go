@@ -172,6 +172,8 @@ type PastState struct {
 	Info   tile.Info
 	// Holder is the key of the version that has the content. It is empty if the live tile has it.
 	Holder tile.RoutingKey
+	// Location is that of Holder, if there is one.
+	Location Location
 	// IsLost means that no record has the content.
 	IsLost bool
 }
@@ -207,7 +209,7 @@ func (r *Reader) ResolveState(live *Record, asOf int64) PastState {
 	past.IsLost = holder != first && (!holder.Exists || holder.Version.Kind == VersionAbsent) ||
 		holder != live && holder.Entry.IsLost()
 	if holder != live {
-		past.Holder = holder.Key
+		past.Holder, past.Location = holder.Key, holder.Entry.Location
 	}
 	return past
 }

@@ -332,3 +332,41 @@ func TestRetainedTilesSurviveTheLossOfAllSSDs(t *testing.T) {
 		h.requireRestore(first, &client.RestoreCounts{RestoredCount: 301 - lostCount, LostCount: lostCount})
 	})
 }
+
+func TestLostRetainedTilesDelayNoSalvageAndAreNotRestored(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		settings := clustermap.Settings{SlideIndexDelay: time.Hour, RepairDelay: time.Second}
+		h.Require(getError(h.Administer(control.AdminRequest{Action: control.ChangeSettings, Settings: settings})))
+		h.putSlide(100)
+		h.deletePrefix(background, h.name+"/")
+		intact := h.getLastSnapshot()
+		for _, machine := range h.Machines[:3] {
+			machine.Kill()
+			machine.WipeCapacityDisks()
+		}
+		startIfStopped(h.Machines...)
+		h.Sleep(30 * time.Second)
+		var lostKeys []string
+		keys := slices.Sorted(maps.Keys(h.tiles))
+		for index, result := range h.sender.client.GetBatch(background, undeleteBucket, keys) {
+			if result.Err != nil {
+				lostKeys = append(lostKeys, keys[index])
+			}
+		}
+		if len(lostKeys) == 0 || len(lostKeys) == len(keys) {
+			h.Fatalf("%d of %d tiles are unreadable, expected some", len(lostKeys), len(keys))
+		}
+		h.deleteKeys(background, lostKeys)
+		h.Sleep(30 * time.Second)
+		h.requireRestore(slideSnapshot{intact.takenAt, h.tiles}, &client.RestoreCounts{LostCount: len(lostKeys)})
+		// The other tiles survive the loss of their remaining chunks only in new stripes.
+		h.killAll() // That empties the caches.
+		for _, machine := range h.Machines[3:] {
+			machine.WipeCapacityDisks()
+		}
+		startIfStopped(h.Machines...)
+		h.verifyTiles()
+		h.Require(getError(h.sender.client.PurgeName(background, undeleteBucket, h.name)))
+		h.WaitUntilHealthy()
+	})
+}
