@@ -36,3 +36,13 @@ func (c *Client) SetBucketSettings(ctx context.Context, name string, settings Bu
 	}
 	return c.enforceChange(ctx, name, changed)
 }
+
+// CheckpointSettings returns once a forced recovery would keep the cluster's present settings, such as the lock of the
+// audit log. It needs the verb admin, and a leader in every shard.
+func (c *Client) CheckpointSettings(ctx context.Context) error {
+	current, err := c.refreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	return c.enforceChange(ctx, "", current)
+}

@@ -115,6 +115,11 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 	if len(current.Nodes) == 0 {
 		return fmt.Errorf("the cluster is unavailable: %s", strings.Join(current.Problems, "; "))
 	}
+	if c.IsAuditLocked || c.AuditRetention != nil && current.Settings.IsAuditLocked {
+		if err := c.checkpointSettings(ctx); err != nil {
+			return fmt.Errorf("a forced recovery could still undo the change, so run the command again: %w", err)
+		}
+	}
 	scrubPeriod := "automatic"
 	if current.Settings.ScrubPeriod != 0 {
 		scrubPeriod = current.Settings.ScrubPeriod.String()
@@ -126,4 +131,13 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 		fmt.Println("Audit lock:    locked")
 	}
 	return nil
+}
+
+func (c *settingsCommand) checkpointSettings(ctx context.Context) error {
+	connection, err := c.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return connection.CheckpointSettings(ctx)
 }

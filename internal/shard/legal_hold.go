@@ -96,17 +96,21 @@ func (w *tileWriter) fenceLegalHolds(sender caller, request *protocol.FenceBucke
 	if err := w.term.Sequencer.Commit(&state.MapVersionOperation{Version: holds.GetVersion()}); err != nil || w.term.ID != checkpoint.MapShard {
 		return nil, err
 	}
-	return nil, w.waitForCheckpointedHolds(holds)
+	version := holds.GetNewestVersion()
+	// A request for no bucket follows a change of the cluster's settings.
+	if request.Bucket == "" {
+		version = request.MapVersion
+	}
+	return nil, w.waitForCheckpointedMap(version)
 }
 
-// waitForCheckpointedHolds keeps a forced recovery from losing a hold or a policy that is acknowledged. No release is waited for.
-func (w *tileWriter) waitForCheckpointedHolds(holds *clustermap.LegalHolds) error {
-	version := holds.GetNewestVersion()
+// waitForCheckpointedMap keeps a forced recovery from losing a hold or a lock that is acknowledged. No release is waited for.
+func (w *tileWriter) waitForCheckpointedMap(version uint64) error {
 	if version == 0 {
 		return nil
 	}
 	if err := w.jobs.Checkpointer.WaitForMap(version); err != nil {
-		return protocol.NewError(protocol.StatusUnavailable, "the legal holds and deletion policies are not in a checkpoint yet: %v", err)
+		return protocol.NewError(protocol.StatusUnavailable, "the change is not in a checkpoint yet: %v", err)
 	}
 	return nil
 }

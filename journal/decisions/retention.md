@@ -25,9 +25,19 @@ A lost tile is the one exception: under a hold the operator releases it, but a l
 
 `TestRetentionHoldsUnderRandomFaults` passed seeds 1 to 120, and catches three planted bugs within its default seeds. A tester, a model, found no bypass among nine write paths and five kinds of object.
 
+Node CPU in µs for each put, on five RAM-backed nodes of a machine at a load of over 200, in three alternate runs of `bench put`:
+
+| Mode | Without a retention | With one |
+|---|---|---|
+| S3, 2,000 a second | 737, 737, 572 | 735, 765, 668 |
+| Batches, 15,000 a second | 121, 106, 108 | 118, 123, 115 |
+| Direct seal, 30,000 a second | 39, 38, 37 | 53, 45, 42 |
+| The same on a new cluster each time | 40, 31, 32 | 39, 28, 29 |
+
+I took the third row for the lookups of `dropFailedPuts`, and skipped those by the key filter. That gained nothing (30, 31, 30), and was removed: in those runs the index flushes had fallen into the second bucket's turn.
+
 ## Open
 
-- The audit lock does not wait for a checkpoint of the map, so a forced recovery of the control group within minutes of it can undo it.
 - `DeletePrefix` at the boundary of the retention is partial. The command checks first, by its own machine's clock.
 - `upload` cannot repair a lost tile under a retention, because it sends no `If-Match`.
 - A large put over a protected object is refused only at its commit, after its pieces were written.

@@ -180,6 +180,20 @@ func TestLockedRetentionOutlivesEverySSDOnceItIsAcknowledged(t *testing.T) {
 	})
 }
 
+func TestAuditLockOutlivesEverySSDOnceItIsCheckpointed(t *testing.T) {
+	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		s.requireControlGroup() // Its checkpoint delays the next one.
+		s.Require(getError(s.Administer(control.AdminRequest{Action: control.ChangeSettings, Settings: clustermap.Settings{IsAuditLocked: true}})))
+		s.Require(s.client.CheckpointSettings(background))
+		loseSSDs(s.Machines)
+		s.requireRecovery(true, "its checkpoint")
+		if !s.GetStatus().Settings.IsAuditLocked {
+			s.Fatalf("the recovery has unlocked the audit log")
+		}
+	})
+}
+
 func TestLockedAuditLogKeepsItsRecordsAndNames(t *testing.T) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: enableAudit}, func(r *trial) {
