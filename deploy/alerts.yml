@@ -151,6 +151,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The source of the backup {{ $labels.bucket }} may have lost data, so its deletes are not copied."
+      - alert: StripesealBackupConfigurationStale
+        expr: max by (job, bucket, prefix) (stripeseal_cluster_replication_configuration_failing) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup of {{ $labels.bucket }} fails to copy the configuration, the audit log or the purges."
       - alert: StripesealDriveWorn
         expr: max by (job, kind) (stripeseal_cluster_max_wear_ratio) > 0.8
         labels: {severity: warning}

@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -102,20 +100,8 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	return errors.Join(err, output.Flush())
 }
 
-// formatPurgedName returns the digest of a name that a purge has removed, or "".
-func formatPurgedName(record *audit.Record) string {
-	if !record.IsPurged() {
-		return ""
-	}
-	return hex.EncodeToString(record.GetNameDigest())
-}
-
 func printRecordAsJSON(output io.Writer, record *audit.Record) error {
-	return printJSON(output, "", struct {
-		*audit.Record
-		PurgedName string          `json:"purged_name,omitempty"`
-		Detail     json.RawMessage `json:"detail,omitempty"`
-	}{record, formatPurgedName(record), json.RawMessage(record.Detail)})
+	return printJSON(output, "", record.ToJSON())
 }
 
 func printRecordAsText(output io.Writer, record *audit.Record) error {
@@ -127,7 +113,7 @@ func printRecordAsText(output io.Writer, record *audit.Record) error {
 		}
 		details = append(details, target)
 	}
-	for _, field := range [...][2]string{{"purged_name", formatPurgedName(record)}, {"owner", record.Owner}, {"subject", record.Subject}, {"forwarded_for", record.ForwardedFor}} {
+	for _, field := range [...][2]string{{"purged_name", record.FormatPurgedName()}, {"owner", record.Owner}, {"subject", record.Subject}, {"forwarded_for", record.ForwardedFor}} {
 		if field[1] != "" {
 			details = append(details, field[0]+"="+formatText(field[1]))
 		}

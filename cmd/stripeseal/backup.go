@@ -3,13 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"stripeseal/internal/cluster/control"
 )
 
 type backupCommand struct {
-	Failover backupFailoverCommand `cmd:"" help:"Make a backup the main copy: stop its followers, and print what it may lack."`
+	Failover backupFailoverCommand `cmd:"" help:"Make a backup the main copy: stop its followers, enable the copied credentials and settings, and print what it may lack."`
 	Reset    backupResetCommand    `cmd:"" help:"Discard the followers' state, a suspension and a failover. A running follower compares everything again."`
 }
 
@@ -21,10 +23,20 @@ type backupFlags struct {
 type backupFailoverCommand struct{ backupFlags }
 
 func (c *backupFailoverCommand) Run(ctx context.Context) error {
-	if _, err := c.administer(ctx, control.AdminRequest{Action: control.FailOver, Bucket: c.Bucket}); err != nil {
+	before, err := c.administer(ctx, control.AdminRequest{Action: control.ListCredentials})
+	if err != nil {
+		return err
+	}
+	after, err := c.administer(ctx, control.AdminRequest{Action: control.FailOver, Bucket: c.Bucket})
+	if err != nil {
 		return err
 	}
 	fmt.Printf("The bucket %q has failed over to this cluster, and accepts no follower.\n", c.Bucket)
+	for _, accessKey := range slices.Sorted(maps.Keys(after.Credentials)) {
+		if _, existed := before.Credentials[accessKey]; !existed {
+			fmt.Printf("Enabled the credential %s of %q.\n", accessKey, after.Credentials[accessKey].Owner)
+		}
+	}
 	current, err := c.getStatus(ctx)
 	if err != nil {
 		return err

@@ -28,7 +28,7 @@ func formatKeys(accessKey, secretKey string) string {
 
 type credentialCreateCommand struct {
 	connectionFlags
-	Verbs     []clustermap.Verb `required:"" placeholder:"VERB" help:"Allowed operations: read, list, write, create (write without overwriting), delete, import (keep modification times), admin, monitor, audit."`
+	Verbs     []clustermap.Verb `required:"" placeholder:"VERB" help:"Allowed operations: read, list, write, create (write without overwriting), delete, import (keep modification times), admin, monitor, audit, backup (read settings and holds), secrets (copy credentials to a second site)."`
 	Bucket    string            `help:"Limit the credential to one bucket."`
 	Prefix    string            `help:"Limit the credential to some keys. NAME/ is that directory. NAME adds the key NAME, NAME.dzi and NAME_files/, but no longer name."`
 	ReadClass string            `enum:"auto,interactive,bulk" default:"auto" help:"Priority of the credential's reads at the disks: ${enum}. With auto, viewports go first."`

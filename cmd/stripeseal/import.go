@@ -44,10 +44,15 @@ type sourceFlags struct {
 	OpaqueETags     bool               `name:"opaque-etags" help:"Accept content whose MD5 differs from an ETag that looks like one."`
 	Follow          bool               `help:"Keep copying the changes of a Stripeseal source until stopped, and report the lag in the destination's status."`
 	FollowInterval  time.Duration      `default:"5s" help:"With --follow: the time between two copies. A longer one writes fuller stripes."`
+	Copies          []transfer.Copy    `name:"copy" enum:"settings,holds,credentials,purges" placeholder:"WHAT" help:"With --follow: also copy any of ${enum}."`
+	AuditBucket     string             `placeholder:"BUCKET" help:"With --follow: copy the source's audit log into this bucket, as JSON lines."`
 	DryRun          bool               `help:"Print the keys that would be copied or deleted, and change nothing."`
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
+	if !c.Follow && (len(c.Copies) > 0 || c.AuditBucket != "") {
+		return errors.New("--copy and --audit-bucket need --follow")
+	}
 	if location, isBucket := strings.CutPrefix(c.Source, "s3://"); isBucket {
 		if c.Complete {
 			return errors.New("--complete needs a directory as the source")
@@ -100,7 +105,9 @@ func (c *importCommand) followBucket(ctx context.Context, job transfer.BucketImp
 		return err
 	}
 	defer connection.Close()
-	err = transfer.FollowBucket(ctx, connection, transfer.Follow{BucketImport: job, Interval: c.FollowInterval, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))})
+	err = transfer.FollowBucket(ctx, connection, transfer.Follow{
+		BucketImport: job, Interval: c.FollowInterval, Copies: c.Copies, AuditBucket: c.AuditBucket, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+	})
 	if err != nil {
 		return errors.New(progress.ReplaceControls(err.Error()))
 	}

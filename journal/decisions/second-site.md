@@ -13,3 +13,8 @@ Only the chosen options were built, unless a number is given.
 | A refused cursor | Telling "too old" from "recovered": a recovery can hide behind either. | One rule: every refusal suspends deletes and keeps newer tiles, until an administrator resets. |
 | A tile that changes faster than a round trip | The import's rule, which accepts only the listed version, would never copy it. | Accept the later version. |
 | A rename | Deleting one round later doubles the lag. | Copies precede deletes in a round. The rest is left to the undelete period. |
+| Lifecycle rules, quota and lock | Copying them at once lets the main site erase the backup without `--delete`, stop its copies, or lock it. | They wait for the failover, with the credentials. |
+| Holds | Setting one at once denies the overwrite that preceded it, for ever. | It waits for every partition's `complete_until`. Releases come before the round's deletes. |
+| Purges | A timer of the undelete period: a purge of a short prefix would then erase a delete of the last minute. | It waits until nothing under its prefix is retained. |
+
+A wrong guess: that a forced recovery of the control group keeps the table. It keeps only the map, which a planted bug showed by being missed. The bucket's record now says that it is a backup, and a follower whose record was lost starts suspended.

@@ -51,6 +51,9 @@ const (
 	VerbMonitor Verb = "monitor"
 	VerbAudit   Verb = "audit"
 	VerbImport  Verb = "import"
+	// VerbBackup reads a bucket's settings and legal holds. VerbSecrets adds the credentials that MayBeCopied, and no other verb implies it.
+	VerbBackup  Verb = "backup"
+	VerbSecrets Verb = "secrets"
 )
 
 // ReadClass is the priority of a credential's reads at the disks.

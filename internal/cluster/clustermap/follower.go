@@ -11,7 +11,32 @@ type Backup struct {
 	// Version is that of the map in which the first Follower was stored. It is 0 if the bucket is no backup.
 	Version uint64 `json:"version,omitempty"`
 	// FailedOverAt, unless zero, is when the bucket became the main copy. No follower may write it.
-	FailedOverAt time.Time `json:"failed_over_at,omitzero"`
+	FailedOverAt time.Time       `json:"failed_over_at,omitzero"`
+	Standby      StandbySettings `json:"standby,omitzero"`
+	// CredentialCount is the copied credentials, which are disabled until the failover.
+	CredentialCount int `json:"credential_count,omitempty"`
+}
+
+// StandbySettings is the source's settings that only a failover puts in force: they would delete tiles, refuse copies,
+// or be irreversible.
+type StandbySettings struct {
+	Lifecycle []LifecycleRule `json:"lifecycle,omitempty"`
+	Quota     Quota           `json:"quota,omitzero"`
+	IsLocked  bool            `json:"is_locked,omitempty"`
+}
+
+// MayBeCopied reports whether a second site of bucket may get the credential: it can reach only tiles, and those of bucket.
+func (c *Credential) MayBeCopied(bucket string) bool {
+	tileVerbs := []Verb{VerbRead, VerbList, VerbWrite, VerbCreate, VerbDelete, VerbImport}
+	return (c.Bucket == "" || c.Bucket == bucket) && !slices.ContainsFunc(c.Verbs, func(verb Verb) bool { return !slices.Contains(tileVerbs, verb) })
+}
+
+// BackupSummary sums up all partitions of a follower.
+type BackupSummary struct {
+	// CompleteUntil is the least of the partitions, and zero if one is missing.
+	CompleteUntil time.Time `json:"complete_until,omitzero"`
+	// HasAllDeletes means that CompleteUntil is not zero, and covers every delete.
+	HasAllDeletes bool `json:"has_all_deletes,omitempty"`
 }
 
 // FollowerName identifies what one process of `import --follow` writes.
@@ -35,6 +60,8 @@ type Follower struct {
 	// SavedAt is by the control leader's clock.
 	SavedAt  time.Time        `json:"saved_at"`
 	Progress FollowerProgress `json:"progress"`
+	// Summary is set only in the response to a request.
+	Summary BackupSummary `json:"summary,omitzero"`
 }
 
 // FollowerProgress is the part of a Follower that its process sets.
@@ -63,6 +90,8 @@ type FollowerProgress struct {
 	FailedTileCount int `json:"failed_tile_count,omitempty"`
 	// Error is the last error, unless a round has succeeded since.
 	Error string `json:"error,omitempty"`
+	// HasOtherError means that the copy of the configuration or the audit log, or a purge, has failed.
+	HasOtherError bool `json:"has_other_error,omitempty"`
 }
 
 // DeleteScan visits the destination's slides under Prefix. Cursor is that of the destination's change feed.

@@ -26,7 +26,7 @@ func (m *Map) RestrictBuckets(credential Credential) {
 			continue
 		}
 		if !credential.Allows(VerbAdmin, name, "") {
-			bucket.CORS = ""
+			bucket.CORS, bucket.Backup.Standby = "", StandbySettings{}
 			bucket.Lifecycle = slices.DeleteFunc(slices.Clone(bucket.Lifecycle), func(rule LifecycleRule) bool {
 				expired := LegalHold{Prefix: rule.Prefix, IsPartial: true}
 				return !credential.MayImport(name, credential.Prefix) || !expired.Overlaps(tile.Scope(credential.Prefix).Expand())

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"regexp"
@@ -143,7 +144,7 @@ func planNodeChange(current *state, action AdminAction, id clustermap.NodeID) (*
 
 func validateCredential(accessKey string, credential clustermap.Credential) error {
 	const minSecretLength = 16
-	knownVerbs := append(slices.Clone(allVerbs), clustermap.VerbCreate, clustermap.VerbAudit, clustermap.VerbImport)
+	knownVerbs := append(slices.Clone(allVerbs), clustermap.VerbCreate, clustermap.VerbAudit, clustermap.VerbImport, clustermap.VerbBackup, clustermap.VerbSecrets)
 	switch {
 	case !accessKeyPattern.MatchString(accessKey):
 		return newInvalidError("access key does not match %v", accessKeyPattern)
@@ -169,18 +170,18 @@ func validateReadLimits(credential clustermap.Credential) error {
 	return nil
 }
 
+func validateNewCredential(accessKey string, credential clustermap.Credential) error {
+	return cmp.Or(validateCredential(accessKey, credential), validateReadLimits(credential), validateValidity(credential))
+}
+
 func planCredentialCreation(current *state, accessKey string, credential clustermap.Credential) (*delta, error) {
-	if err := validateCredential(accessKey, credential); err != nil {
+	if err := validateNewCredential(accessKey, credential); err != nil {
 		return nil, err
 	}
-	if err := validateReadLimits(credential); err != nil {
-		return nil, err
-	}
-	if err := validateValidity(credential); err != nil {
-		return nil, err
-	}
-	if err := current.RequireLevel(clustermap.Level3, "the verb import"); err != nil && slices.Contains(credential.Verbs, clustermap.VerbImport) {
-		return nil, newInvalidError("%v", err)
+	for _, verb := range []clustermap.Verb{clustermap.VerbImport, clustermap.VerbBackup, clustermap.VerbSecrets} {
+		if err := current.RequireLevel(clustermap.Level3, "the verb "+string(verb)); err != nil && slices.Contains(credential.Verbs, verb) {
+			return nil, newInvalidError("%v", err)
+		}
 	}
 	if _, exists := current.Credentials[accessKey]; exists {
 		return nil, newInvalidError("access key %s already exists", accessKey)

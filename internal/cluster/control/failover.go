@@ -45,13 +45,32 @@ func planBackupChange(current *state, table followerTable, request *AdminRequest
 		return nil, nil, newInvalidError("the bucket %q does not exist", request.Bucket)
 	case bucket.Backup.Version == 0:
 		return nil, nil, newInvalidError("the bucket %q is no backup: nothing has followed a source into it", request.Bucket)
-	case request.Action == ResetBackup:
-		bucket.Backup = clustermap.Backup{}
-	default:
-		if removal = nil; bucket.Backup.FailedOverAt.IsZero() {
-			bucket.Backup.FailedOverAt = now.UTC()
-		}
 	}
-	changes, err := planBucketRecords(current, map[string]*clustermap.Bucket{request.Bucket: &bucket})
-	return changes, removal, err
+	access := current.access
+	if request.Action == ResetBackup {
+		bucket.Backup, access.Standby = clustermap.Backup{}, access.Standby.replace(request.Bucket, nil)
+		changes, err := planBucketAndAccess(current, request.Bucket, &bucket, &access)
+		return changes, removal, err
+	}
+	changes, err := planFailover(current, request.Bucket, now)
+	return changes, nil, err
+}
+
+// planFailover activates the standby once, so that a repetition brings back no revoked credential.
+func planFailover(current *state, name string, now time.Time) (*delta, error) {
+	bucket, access := current.Buckets[name], current.access
+	if !bucket.Backup.FailedOverAt.IsZero() {
+		return current.newDelta(), nil
+	}
+	activateStandby(&bucket, &access, name)
+	isLocking := bucket.Backup.Standby.IsLocked && !bucket.Policy.IsLocked && (bucket.Policy.Retention != 0 || bucket.Policy.UndeletePeriod != 0)
+	if isLocking {
+		bucket.Policy.IsLocked, bucket.Policy.Version, bucket.ClosedVersion = true, current.newDelta().Version, 0
+	}
+	bucket.Backup, access.Standby = clustermap.Backup{Version: bucket.Backup.Version, FailedOverAt: now.UTC()}, access.Standby.replace(name, nil)
+	changes, err := planBucketAndAccess(current, name, &bucket, &access)
+	if err == nil && isLocking {
+		changes.publishPolicy(name)
+	}
+	return changes, err
 }

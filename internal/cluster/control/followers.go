@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"encoding/json"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -165,16 +167,46 @@ func (l *leader) commitFollower(request *protocol.FollowerRequest) (stored *clus
 	confirmation := l.group.replica.ConfirmLeadership(l.term)
 	err = l.commit(func(current *state) (entry command, err error) {
 		stored, entry.Followers, err = planFollower(current, l.group.getFollowers(), request, l.config.Scheduler.WallTime())
-		if bucket := current.Buckets[request.Follower.Bucket]; entry.Followers != nil && bucket.Backup.Version == 0 {
-			bucket.Backup.Version = current.newDelta().Version
-			entry.Delta, err = planBucketRecords(current, map[string]*clustermap.Bucket{request.Follower.Bucket: &bucket})
+		if entry.Followers != nil {
+			entry.Delta, err = planBackupBucket(current, request)
 		}
 		return entry, err
 	})
 	if failure := confirmation.Wait(); failure != nil {
 		return nil, failure
+	} else if err != nil || stored == nil {
+		return nil, err
 	}
-	return stored, err
+	response := *stored
+	table, _ := l.group.getFollowers().selectValid(&l.group.getState().Map)
+	response.Summary = table.summarizeBackup(stored.FollowerName)
+	return &response, nil
+}
+
+// planBackupBucket returns the change of the map that accompanies a saved record, or nil.
+func planBackupBucket(current *state, request *protocol.FollowerRequest) (_ *delta, err error) {
+	name := request.Follower.Bucket
+	bucket, access := current.Buckets[name], (*accessRecord)(nil)
+	bucket.Backup.Version = cmp.Or(bucket.Backup.Version, current.newDelta().Version)
+	if request.Standby != nil {
+		access, err = planStandby(current, name, &bucket, request.Standby)
+	}
+	if err != nil || access == nil && reflect.DeepEqual(bucket, current.Buckets[name]) {
+		return nil, err
+	}
+	return planBucketAndAccess(current, name, &bucket, access)
+}
+
+func (t followerTable) summarizeBackup(name clustermap.FollowerName) (summary clustermap.BackupSummary) {
+	t = slices.DeleteFunc(slices.Clone(t), func(record followerRecord) bool { return record.Bucket != name.Bucket || record.Prefix != name.Prefix })
+	if len(t) < name.PartitionCount {
+		return summary
+	}
+	summary.CompleteUntil = slices.MinFunc(t, func(a, b followerRecord) int { return a.Progress.CompleteUntil.Compare(b.Progress.CompleteUntil) }).Progress.CompleteUntil
+	summary.HasAllDeletes = !summary.CompleteUntil.IsZero() && !slices.ContainsFunc(t, func(record followerRecord) bool {
+		return !record.Progress.Deletes || record.Progress.Suspension != "" || len(record.Progress.DeleteScans) > 0
+	})
+	return summary
 }
 
 func (a *Agent) handleFollowerRequest(accessKey string, request protocol.FollowerRequest) (response protocol.MapResponse, _ error) {
@@ -185,6 +217,8 @@ func (a *Agent) handleFollowerRequest(accessKey string, request protocol.Followe
 		response.Status, response.Message = protocol.StatusUnavailable, err.Error()
 	} else if accessKey != "" && !mayFollow {
 		response.Status, response.Message = protocol.StatusDenied, "a follower needs the verbs write and import for its destination"
+	} else if accessKey != "" && !mayStoreStandby(&credential, name.Bucket, request.Standby) {
+		response.Status, response.Message = protocol.StatusDenied, "copying settings or credentials needs the verb admin, and for a credential without a bucket, of the whole cluster"
 	} else if result, failure := a.callLeader(leaderRequest{Follower: &request}, changeTimeout); failure != nil {
 		response.Status, response.Message = failure.Status, failure.Message
 	} else {

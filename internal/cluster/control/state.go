@@ -49,6 +49,8 @@ type accessRecord struct {
 	Version     uint64                           `json:"version"`
 	Buckets     map[string]clustermap.Bucket     `json:"buckets"`
 	Credentials map[string]clustermap.Credential `json:"credentials"`
+	// Standby needs feature level 3.
+	Standby standbyCredentials `json:"standby,omitempty"`
 }
 
 // delta brings any state with a version from From onward to Version. Records are in ID order.

@@ -198,7 +198,7 @@ func (r *request) authorize() error {
 		return r.checkScope(r.operation.verb, r.bucket, r.scope.Prefix)
 	case r.operation.verb != "":
 		return r.checkScope(r.operation.verb, r.bucket, r.key)
-	case r.bucket != "" && !r.scope.MaySeeBucket(r.bucket):
+	case r.operation.subresource != auditLogParameter && r.bucket != "" && !r.scope.MaySeeBucket(r.bucket):
 		return errOutOfScope
 	}
 	return nil

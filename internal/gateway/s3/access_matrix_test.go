@@ -67,7 +67,7 @@ const (
 var matrixScopes = []clustermap.Credential{{}, {Bucket: testBucket}, {Bucket: testBucket, Prefix: "study-10"}, {Bucket: testBucket, Prefix: "study-1"}, {Bucket: "other"}}
 
 func listAccessRules(t *testing.T) []accessRule {
-	const key, writers, anyVerb = "/tiles/study-10/k", "write create", "read list write create delete admin"
+	const key, writers, anyVerb = "/tiles/study-10/k", "write create", "read list write create delete admin backup"
 	return []accessRule{
 		{"GET /tiles/study-10/?archive=tar", "", "", "read+list", nameScope, true},
 		{"GET /tiles?archive=keys", "", "", "read+list", bucketScope, true},
@@ -92,6 +92,8 @@ func listAccessRules(t *testing.T) []accessRule {
 		{"POST /tiles?ranges", "", string(wire.AppendCBOR(nil, []tile.SlideRange{{Prefix: "study-10/"}})), "list", nameScope, false},
 		{"POST /tiles?fence-prefix=study-10/", "", "", writers + " delete", nameScope, false},
 		{"GET /tiles?changes", "&prefix=study-10/", "", "list", nameScope, false},
+		{"GET /tiles?configuration", "", "", "admin backup", bucketScope, false},
+		{"GET /tiles?audit-log", "", "", "admin audit", 0, false},
 		{"GET /tiles?location", "", "", anyVerb, otherNameScope, false},
 		{"GET /tiles?versioning", "", "", anyVerb, otherNameScope, false},
 		{"GET /tiles?object-lock", "", "", anyVerb, otherNameScope, false},
@@ -144,7 +146,10 @@ func TestOperationsAgainstEveryVerbScopeAndSignature(t *testing.T) {
 			"none":      gateway.formatHead("", method, target, length),
 		}
 		isRefused := map[string]bool{"none": true, "token": !rule.permitsToken, "version 2": rule.unsigned != "" || rule.line == "GET /"}
-		for verbs := range strings.FieldsSeq("read list write create delete admin monitor audit read+list") {
+		if rule.line == "GET /tiles?configuration" || rule.line == "GET /tiles?audit-log" {
+			isRefused["version 2"], isRefused["version 4"] = true, true
+		}
+		for verbs := range strings.FieldsSeq("read list write create delete admin monitor audit read+list backup") {
 			hasVerb := slices.ContainsFunc(strings.Fields(rule.verbs), func(required string) bool { return strings.Contains(verbs, required) })
 			for scopeIndex, credential := range matrixScopes {
 				for verb := range strings.SplitSeq(verbs, "+") {

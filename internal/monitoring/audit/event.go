@@ -43,6 +43,8 @@ const (
 	ActionRenewCertificate Action = "renew_certificate"
 	ActionRecover          Action = "recover"
 	ActionDiscardRecords   Action = "discard_records"
+	// ActionCopyCredentials is a read of the credentials by a second site.
+	ActionCopyCredentials Action = "copy_credentials"
 	// ActionListLegalHolds and ActionReadStatus are recorded only if they are denied.
 	ActionListLegalHolds Action = "list_legal_holds"
 	ActionReadStatus     Action = "read_status"
@@ -56,7 +58,7 @@ const (
 var Actions = []Action{
 	ActionRead, ActionList, ActionWrite, ActionDelete, ActionUpload, ActionExpire, ActionConnect,
 	ActionRestore, ActionPurge, ActionPurgeReceipt, ActionCreateBucket, ActionDeleteBucket, ActionCloseBucket, ActionReopenBucket, ActionSetLegalHold, ActionReleaseLegalHold, ActionSetLifecycle, ActionSetCORS, ActionSetBucket,
-	ActionJoinNode, ActionReloadNode, ActionRenewCertificate, ActionRecover, ActionDiscardRecords, ActionListLegalHolds, ActionReadStatus, ActionGap, ActionUnknown,
+	ActionJoinNode, ActionReloadNode, ActionRenewCertificate, ActionRecover, ActionDiscardRecords, ActionCopyCredentials, ActionListLegalHolds, ActionReadStatus, ActionGap, ActionUnknown,
 	"create_credential", "revoke_credential", "list_credentials", "change_settings", "finalize_upgrade", "confirm_time",
 	"drain_node", "undrain_node", "remove_node", "hold_nodes", "start_rebalance", "cancel_rebalance", "fail_over", "reset_backup",
 }

@@ -32,6 +32,15 @@ func formatKey(cutAt, firstAt time.Time, kind batchKind, node clustermap.NodeID,
 	return fmt.Sprintf("%s_%d_%s_%d_%016x", formatKeyTime(cutAt), firstAt.Unix(), kind, node, random)
 }
 
+// GetEarlierKey returns a bound that is overlap before both the batch key and now. It is empty if key is not that of a batch.
+func GetEarlierKey(key string, overlap time.Duration, now time.Time) string {
+	parsed, err := parseKey(key)
+	if err != nil {
+		return ""
+	}
+	return min(formatKeyTime(parsed.cutAt.Add(-overlap)), formatKeyTime(now.Add(-overlap)))
+}
+
 // batchKey is the fields of a key. Its times are rounded down to seconds.
 type batchKey struct {
 	cutAt, firstAt time.Time

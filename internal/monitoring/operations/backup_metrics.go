@@ -17,6 +17,7 @@ func collectBackupMetrics(output metricWriter, backups []status.Backup) {
 		}
 		output.writeGauge("cluster_replication_lag_seconds", "Age of the time up to which a backup is complete; infinite before its first whole copy.", lag, labels...)
 		output.writeGauge("cluster_replication_incomplete_slides", "Recorded slides of a backup that are not complete.", float64(len(backup.IncompleteSlides)), labels...)
+		output.writeFlag("cluster_replication_configuration_failing", "Whether a backup fails to copy the configuration, the audit log or the purges.", backup.HasOtherError, labels...)
 		output.writeFlag("cluster_replication_suspended", "Whether a backup has stopped copying deletes, because its source may have lost data.", backup.Suspension != "", labels...)
 	}
 }

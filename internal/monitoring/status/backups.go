@@ -27,6 +27,9 @@ type Backup struct {
 	IncompleteSlides  []string `json:"incomplete_slides"`
 	HasUnlistedSlides bool     `json:"has_unlisted_slides,omitempty"`
 	FailedTileCount   int      `json:"failed_tile_count"`
+	// HasOtherError is that of any partition. CredentialCount is the copied credentials that a failover enables.
+	HasOtherError   bool `json:"has_other_error,omitempty"`
+	CredentialCount int  `json:"credential_count"`
 	// Suspension is that of the first partition that has one.
 	Suspension     string            `json:"suspension,omitempty"`
 	PartitionCount int               `json:"partition_count"`
@@ -59,6 +62,7 @@ func (b *Backup) addFollower(follower *clustermap.Follower) {
 		b.IncompleteSlides = append(b.IncompleteSlides, incomplete.Slide)
 	}
 	b.HasUnlistedSlides = b.HasUnlistedSlides || !progress.HasUnlistedSlidesUntil.IsZero()
+	b.HasOtherError = b.HasOtherError || progress.HasOtherError
 	b.FailedTileCount, b.Suspension = b.FailedTileCount+progress.FailedTileCount, cmp.Or(b.Suspension, progress.Suspension)
 }
 
@@ -72,7 +76,7 @@ func summarizeBackups(followers []clustermap.Follower, buckets map[string]cluste
 		if index == 0 || follower.Bucket != followers[index-1].Bucket || follower.Prefix != followers[index-1].Prefix {
 			backups = append(backups, Backup{
 				Bucket: follower.Bucket, Prefix: follower.Prefix, Source: follower.Source, PartitionCount: follower.PartitionCount,
-				FailedOverAt: buckets[follower.Bucket].Backup.FailedOverAt, IncompleteSlides: []string{},
+				IncompleteSlides: []string{},
 			})
 		}
 		backups[len(backups)-1].addFollower(follower)
@@ -89,9 +93,13 @@ func summarizeBackups(followers []clustermap.Follower, buckets map[string]cluste
 	for name, bucket := range buckets {
 		if bucket.Backup.Version != 0 && !slices.ContainsFunc(backups, func(backup Backup) bool { return backup.Bucket == name }) {
 			backups = append(backups, Backup{
-				Bucket: name, PartitionCount: 1, FailedOverAt: bucket.Backup.FailedOverAt, IncompleteSlides: []string{}, Partitions: []BackupPartition{},
+				Bucket: name, PartitionCount: 1, IncompleteSlides: []string{}, Partitions: []BackupPartition{},
 			})
 		}
+	}
+	for index := range backups {
+		state := buckets[backups[index].Bucket].Backup
+		backups[index].FailedOverAt, backups[index].CredentialCount = state.FailedOverAt, state.CredentialCount
 	}
 	slices.SortStableFunc(backups, func(a, b Backup) int { return cmp.Compare(a.Bucket, b.Bucket) })
 	return backups
@@ -130,6 +138,9 @@ func (s *Status) addBackupWarnings(backup *Backup) {
 	if backup.FailedTileCount > 0 {
 		s.addWarning("the backup %q lacks %d tiles that its follower could not copy", backup.GetName(), backup.FailedTileCount)
 	}
+	if backup.HasOtherError {
+		s.addWarning("the backup %q fails to copy the configuration, the audit log or the purges of its source", backup.GetName())
+	}
 	if backup.Suspension != "" {
 		s.addWarning("the backup %q deletes nothing and keeps its newer tiles until `stripeseal backup reset`, because %s", backup.GetName(), backup.Suspension)
 	}
@@ -143,6 +154,9 @@ func (b *Backup) PrintDetails(table io.Writer, maxSlideCount int) {
 	}
 	if !b.IsFollowing() {
 		state += ", failed over at " + b.FailedOverAt.Format(time.RFC3339)
+	}
+	if b.CredentialCount > 0 {
+		state += fmt.Sprintf(", with %d credentials for a failover", b.CredentialCount)
 	}
 	fmt.Fprintf(table, "Backup:\t%q of %q is %s\n", b.GetName(), b.Source, state)
 	for _, partition := range b.Partitions {

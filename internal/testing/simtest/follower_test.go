@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/protocol"
 )
@@ -28,6 +31,8 @@ type followerModel struct {
 	request    protocol.FollowerRequest
 	isClaimed  bool
 	ownerCount int
+	// earlier is a save that the model sends again later, as a proxy may.
+	earlier protocol.FollowerRequest
 	// The cursors count up. The stored one is at least savedCursor, and at most sentCursor.
 	savedCursor, sentCursor int
 }
@@ -39,12 +44,23 @@ func newFollowerRequest(bucket string, partition, partitionCount int) protocol.F
 
 func (m *followerModel) updateRecord(ctx context.Context, sender *caller) {
 	sent := &m.request.Follower
+	if !m.request.IsClaim && m.drawBool(0.2) {
+		if m.earlier.Follower.Owner != "" {
+			_, _ = sender.client.UpdateFollower(ctx, m.earlier) // The next response shows any effect.
+		}
+		m.earlier, m.isClaimed = m.request, false
+	}
 	if m.request.IsClaim = !m.isClaimed || m.drawBool(0.1); m.request.IsClaim {
 		m.ownerCount++
 		sent.Owner, sent.Sequence, m.isClaimed = fmt.Sprint("owner-", m.ownerCount), 0, false
 	} else {
 		m.sentCursor++
 		sent.Sequence, sent.Progress.Cursor = sent.Sequence+1, strconv.Itoa(m.sentCursor)
+	}
+	if m.request.Standby = nil; !m.request.IsClaim && sent.Partition == 1 {
+		m.request.Standby = &protocol.Standby{Credentials: map[string]clustermap.Credential{
+			getStandbyKey(m.sentCursor): {SecretKey: strings.Repeat("s", 16), Verbs: []clustermap.Verb{clustermap.VerbRead}, Bucket: followedBucket},
+		}}
 	}
 	stored, err := sender.client.UpdateFollower(ctx, m.request)
 	if err != nil {
@@ -60,6 +76,9 @@ func (m *followerModel) updateRecord(ctx context.Context, sender *caller) {
 	}
 	m.savedCursor = cursor
 }
+
+// getStandbyKey changes seldom, because each change is one of the map.
+func getStandbyKey(cursor int) string { return fmt.Sprint("standby-", cursor/20) }
 
 func getFollowedKey(index int) string { return fmt.Sprintf("flat/%04d", index) }
 
@@ -120,8 +139,23 @@ func TestFollowerStateUnderRandomFaults(t *testing.T) {
 		startIfStopped(r.Machines...)
 		r.WaitUntilHealthy()
 		for _, model := range models {
-			for savedCursor := model.savedCursor; model.savedCursor == savedCursor; r.Sleep(time.Second) {
+			for sentCursor := model.sentCursor; model.savedCursor <= sentCursor; r.Sleep(time.Second) {
 				model.updateRecord(background, r.observer)
+			}
+		}
+		for _, action := range []control.AdminAction{control.ListCredentials, control.FailOver} {
+			var response control.AdminResponse
+			r.waitUntil(func() (err error) {
+				response, err = control.Administer(background, r.Main, r.Admin, r.GetAddresses(), control.AdminRequest{Action: action, Bucket: followedBucket})
+				return err
+			})
+			var expected []string
+			if action == control.FailOver {
+				expected = []string{getStandbyKey(models[0].savedCursor)}
+			}
+			enabled := slices.DeleteFunc(slices.Sorted(maps.Keys(response.Credentials)), func(key string) bool { return !strings.HasPrefix(key, "standby-") })
+			if !slices.Equal(enabled, expected) {
+				r.Fatalf("after %s, the copied credentials %q are enabled, expected %q", action, enabled, expected)
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,10 +10,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/tools/auditcopy"
 	"stripeseal/internal/tools/progress"
 	"stripeseal/internal/tools/s3client"
 	"stripeseal/internal/transport/protocol"
@@ -43,9 +47,12 @@ type Follow struct {
 	// Interval is the time between the starts of two rounds. The changes of a slide in one round share their stripes.
 	Interval time.Duration
 	Logger   *slog.Logger
+	Copies   []Copy
+	// AuditBucket, unless empty, gets a copy of the source's audit log.
+	AuditBucket string
 }
 
-// follower is used by one goroutine.
+// follower is used by one goroutine, except for its atomic fields.
 type follower struct {
 	Follow
 	store *client.Client
@@ -65,6 +72,16 @@ type follower struct {
 	isScanning, isCopying bool
 	// hasReadFeed means that the source has accepted a request of this process, so that its refusals are taken as temporary.
 	hasReadFeed bool
+	// pendingHolds is keyed by getHoldIdentity. storedStandby is nil if unknown.
+	pendingHolds  map[client.LegalHold]pendingHold
+	storedStandby *protocol.Standby
+	// configuration is the last one of the source.
+	configuration s3client.Configuration
+	// configurationError is that of the last copyConfiguration, which does not stop the copies of tiles.
+	configurationError error
+	// summary is that of the last save, or nil.
+	summary                atomic.Pointer[clustermap.BackupSummary]
+	auditError, purgeError atomic.Pointer[error]
 }
 
 // FollowBucket copies the changes of the source until ctx ends, and then returns nil. It retries all errors except those
@@ -75,6 +92,17 @@ func FollowBucket(ctx context.Context, store *client.Client, job Follow) error {
 	}
 	job.Source.EnableBatchReads()
 	f := &follower{Follow: job, store: store}
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if job.AuditBucket != "" && job.Partition.Index == 0 {
+		copier := &auditcopy.Copier{
+			Source: job.Source, Store: store, Logger: job.Logger, AuditBucket: job.AuditBucket,
+			SourceBucket: job.SourceLocation.Bucket, DestinationBucket: job.Destination.Bucket, RepeatsPurges: job.isCopied(CopyPurges),
+		}
+		background.Go(func() { f.copyAuditLog(ctx, copier, job.Interval) })
+	}
 	for {
 		startedAt := time.Now()
 		hasMore, err := f.runCycle(ctx)
@@ -83,7 +111,7 @@ func FollowBucket(ctx context.Context, store *client.Client, job Follow) error {
 			f.record.Owner, hasMore, err = "", true, nil
 		}
 		if _, isPermanent := errors.AsType[permanentError](err); ctx.Err() != nil {
-			return nil //nolint:nilerr // The caller has stopped it.
+			return nil
 		} else if isPermanent {
 			return err
 		} else if err != nil {
@@ -107,7 +135,7 @@ func (j *Follow) validate() error {
 	case j.Deletes && j.SourceLocation.Prefix != "" && j.Destination.Prefix == "":
 		return errors.New("with --follow and --delete, a source with a prefix needs a destination with one")
 	}
-	return j.BucketImport.validate()
+	return cmp.Or(j.validateCopies(), j.BucketImport.validate())
 }
 
 // runCycle copies one batch of changes, and saves the progress.
@@ -128,10 +156,22 @@ func (f *follower) runCycle(ctx context.Context) (hasMore bool, err error) {
 	if f.record.Owner == "" || errors.Is(err, errUnclaimed) || ctx.Err() != nil {
 		return false, err
 	}
-	if f.progress.Error = ""; err != nil {
-		f.progress.Error = limitText(err.Error())
+	otherError := errors.Join(f.configurationError, loadError(&f.auditError), loadError(&f.purgeError))
+	previous := f.progress.Error
+	if f.progress.Error = ""; err != nil || otherError != nil {
+		f.progress.Error = limitText(errors.Join(err, otherError).Error())
 	}
+	if otherError != nil && f.progress.Error != previous {
+		f.Logger.Warn("only the tiles are copied", "error", otherError)
+	}
+	f.progress.HasOtherError = otherError != nil
 	return hasMore, errors.Join(err, f.saveProgress(ctx))
+}
+
+func loadError(stored *atomic.Pointer[error]) error { return *cmp.Or(stored.Load(), new(error)) }
+
+func (f *follower) getSummary() *clustermap.BackupSummary {
+	return cmp.Or(f.summary.Load(), &clustermap.BackupSummary{})
 }
 
 func limitText(text string) string {
@@ -156,6 +196,9 @@ func (f *follower) checkLocations(ctx context.Context) error {
 		if err := importer.checkNotShared(ctx, first); err != nil && !client.IsTransient(err) && !errors.Is(err, client.ErrDenied) {
 			return permanentError{err}
 		}
+	}
+	if err := f.checkCopies(ctx); err != nil {
+		return err
 	}
 	return ensureBucket(ctx, f.store, f.Destination.Bucket)
 }
@@ -189,6 +232,7 @@ func (f *follower) claimRecord(ctx context.Context) error {
 	for _, incomplete := range f.progress.IncompleteSlides {
 		f.incomplete[incomplete.Slide] = incomplete.ChangedAt
 	}
+	f.storedStandby = nil
 	// The source may have deleted tiles of the destination while no process observed that.
 	if hasTiles && (f.progress.Cursor == "" || !f.progress.Deletes) {
 		f.requestDeleteScan(f.SourceLocation.Prefix)
@@ -200,7 +244,7 @@ func (f *follower) claimRecord(ctx context.Context) error {
 		f.startComparison()
 	}
 	f.record = request.Follower
-	f.Logger.Info("following", "source", f.record.Source, "destination", f.record.String(), "has_cursor", f.progress.Cursor != "")
+	f.Logger.Info("following", "source", f.record.Source, "destination", f.record.Bucket+"/"+f.record.Prefix, "partition", f.record.Partition, "has_cursor", f.progress.Cursor != "")
 	return nil
 }
 
@@ -226,7 +270,7 @@ func (f *follower) startComparison() {
 
 func (f *follower) updateRecord(ctx context.Context, request protocol.FollowerRequest) (*clustermap.Follower, error) {
 	switch stored, err := f.store.UpdateFollower(ctx, request); {
-	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrNoSuchBucket):
+	case request.Standby == nil && (errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNoSuchBucket)):
 		return nil, permanentError{err}
 	case err != nil:
 		return nil, err
@@ -239,19 +283,26 @@ func (f *follower) updateRecord(ctx context.Context, request protocol.FollowerRe
 	}
 }
 
-// saveProgress stores no cursor past a failed tile, so that the next process finds that tile again.
-func (f *follower) saveProgress(ctx context.Context) error {
+func (f *follower) saveProgress(ctx context.Context) error { return f.saveRecord(ctx, nil) }
+
+// saveRecord stores no cursor past a failed tile, so that the next process finds that tile again.
+func (f *follower) saveRecord(ctx context.Context, standby *protocol.Standby) error {
 	if len(f.failedKeys) == 0 {
 		f.safeCursor, f.safeUntil = f.progress.Cursor, f.progress.CompleteUntil
 	}
 	f.record.Sequence++
-	request := protocol.FollowerRequest{Follower: f.record}
+	request := protocol.FollowerRequest{Follower: f.record, Standby: standby}
 	saved := &request.Follower.Progress
 	*saved = f.progress
 	saved.Cursor, saved.CompleteUntil, saved.FailedTileCount = f.safeCursor, f.safeUntil, len(f.failedKeys)
 	f.listIncomplete(saved, time.Now())
-	_, err := f.updateRecord(ctx, request)
-	return err
+	stored, err := f.updateRecord(ctx, request)
+	if err != nil {
+		f.summary.Store(nil)
+		return err
+	}
+	f.summary.Store(&stored.Summary)
+	return nil
 }
 
 // readChanges joins pages of the feed. It starts a comparison if the source refuses the cursor.
@@ -289,11 +340,12 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 	}
 	// The status must name a slide before any of its changes arrives. The save also stops a process that was replaced.
 	f.isCopying = true
-	if f.addIncomplete(page.Changes); len(page.Changes) > 0 {
+	if f.addIncomplete(page.Changes); len(page.Changes) > 0 || len(f.Copies) > 0 {
 		if err := f.saveProgress(ctx); err != nil {
 			return false, err
 		}
 	}
+	f.configurationError = f.copyConfiguration(ctx, page.CompleteUntil)
 	var retriedKeys []string
 	if time.Now().After(f.nextRetryAt) {
 		retriedKeys = slices.Collect(maps.Keys(f.failedKeys))

@@ -11,4 +11,12 @@ type FollowerRequest struct {
 	Follower clustermap.Follower `json:"follower"`
 	// IsClaim instead sets the Owner, and creates the record if there is none.
 	IsClaim bool `json:"is_claim,omitempty"`
+	// Standby, unless nil, replaces that of the bucket if Progress is saved.
+	Standby *Standby `json:"standby,omitempty"`
+}
+
+// Standby is what a failover puts in force. Credentials is keyed by access key.
+type Standby struct {
+	Settings    clustermap.StandbySettings       `json:"settings,omitzero"`
+	Credentials map[string]clustermap.Credential `json:"credentials,omitempty"`
 }

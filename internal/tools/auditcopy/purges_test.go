@@ -1,0 +1,55 @@
+package auditcopy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/monitoring/audit"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
+)
+
+// A purge that was queued long ago must not erase what has been deleted since.
+func TestPurgeWaitsForRetainedTilesAndHolds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts a cluster of processes")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	requireNoError := func(errs ...error) {
+		t.Helper()
+		if err := errors.Join(errs...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	config := clustertest.Start(t, localcluster.Options{}).GetClientConfig()
+	config.Timeout = time.Minute
+	store, err := client.Dial(ctx, config)
+	requireNoError(err)
+	defer store.Close()
+	requireNoError(store.CreateBucket(ctx, "audit"), store.CreateBucket(ctx, "slides"),
+		store.SetBucketSettings(ctx, "slides", client.BucketSettings{UndeletePeriod: new(time.Hour)}),
+		store.SetLegalHolds(ctx, "slides", client.LegalHold{Prefix: "held/", Name: "case", Reason: "test"}))
+	_, err = store.Put(ctx, "slides", client.Tile{Key: "retained/1", Data: []byte("pixels")})
+	requireNoError(err, store.Delete(ctx, "slides", "retained/1"))
+	copier := Copier{
+		Store: store, Logger: slog.New(slog.DiscardHandler), AuditBucket: "audit", SourceBucket: "slides", DestinationBucket: "slides", RepeatsPurges: true,
+	}
+	purgedAt := time.Now().Add(-2 * time.Hour)
+	for _, prefix := range []string{"retained/", "held/", "free/"} {
+		event := audit.Event{Action: audit.ActionPurgeReceipt, Bucket: "slides", Slide: prefix, Detail: "{}"}
+		requireNoError(copier.queuePurge(ctx, &audit.Record{LastAt: purgedAt, Event: event}, prefix))
+	}
+	for index, deletedUntil := range []time.Time{purgedAt.Add(-time.Second), time.Now()} {
+		requireNoError(copier.RepeatPurges(ctx, deletedUntil))
+		pending, listError := store.List(ctx, "audit", client.ListOptions{})
+		retained, err := store.ListRetained(ctx, "slides", client.Selection{})
+		if requireNoError(listError, err); len(pending.Tiles) != 3-index || len(retained) != 1 {
+			t.Fatalf("%d purges are pending and %d slides retained, expected %d and 1", len(pending.Tiles), len(retained), 3-index)
+		}
+	}
+}
