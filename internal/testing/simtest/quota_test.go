@@ -14,7 +14,9 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/node"
 	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/rpc"
 )
 
 // maxQuotaDelay is the time in which the manual says that a quota takes effect.
@@ -61,9 +63,24 @@ func TestRandomQuotas(t *testing.T) {
 	}
 }
 
+// usageBlocker fails the calls for the usage of buckets while *isBlocked.
+type usageBlocker struct {
+	rpc.Transport
+	isBlocked *bool
+}
+
+func (b usageBlocker) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if method == rpc.MethodGetQuotaUsage && *b.isBlocked {
+		return nil, errors.New("the test has blocked the call")
+	}
+	return b.Transport.Call(ctx, address, method, timeout, body...)
+}
+
 func TestQuotaStopsAndResumesPuts(t *testing.T) {
 	t.Parallel()
-	runTrial(t, simcluster.Options{NodeCount: 7, ShardCount: 5}, func(r *trial) {
+	isUsageBlocked := false
+	configure := func(config *node.Config) { config.Transport = usageBlocker{config.Transport, &isUsageBlocked} }
+	runTrial(t, simcluster.Options{NodeCount: 7, ShardCount: 5, Configure: configure}, func(r *trial) {
 		const quota = 40
 		putTile := func(index int) error {
 			return r.observer.putTiles(background, r.newTile(fmt.Sprintf("slide-%d/0", index), 100))
@@ -85,6 +102,10 @@ func TestQuotaStopsAndResumesPuts(t *testing.T) {
 		r.Require(getError(r.observer.client.DeletePrefix(background, "other", "slide/", time.Time{})))
 
 		// While a shard has no leader that answers, its tiles are missing from the sum.
+		isUsageBlocked = true
+		r.Sleep(2 * maxQuotaDelay)
+		requireRefusal()
+		isUsageBlocked = false
 		for _, machine := range slices.Repeat(r.Machines, 5) {
 			machine.Kill()
 			for range 15 {
