@@ -101,9 +101,12 @@ func (w restorer) restoreSlice(
 		return nil, none, err
 	}
 	if request.DefersMarkers {
-		if err := plan.findSlideMarkers(w.term.Index, sender.keys); err != nil {
-			return nil, none, err
-		}
+		err = plan.findSlideMarkers(w.term.Index, sender.keys)
+	} else if !request.IsDryRun {
+		err = plan.checkMarker(w.term.Index)
+	}
+	if err != nil {
+		return nil, none, err
 	}
 	holds, err := w.checkRestorable(sender, request)
 	if err != nil {
@@ -179,7 +182,7 @@ func addChange(response *protocol.RestoreResponse, step *restoreStep, action pro
 
 // buildWrite returns the write of the plan, and the step of each mutation. It adds the other steps to response.
 func (p *restorePlan) buildWrite(request *protocol.RestoreRequest, response *protocol.RestoreResponse) (write *state.WriteOperation, steps []*restoreStep) {
-	write = &state.WriteOperation{ID: request.ID, Bucket: p.bucket, Versioning: &state.Versioning{}}
+	write = &state.WriteOperation{ID: request.ID, Bucket: p.bucket, Versioning: &state.Versioning{CompletesNoSlide: p.hasOutdatedMarker}}
 	for index, size := 0, 0; index < len(p.steps); index++ {
 		step := &p.steps[index]
 		if size >= restoreSliceBytes || len(response.DeferredMarkers)+len(response.ChangedSlideMarkers) >= maxDeferredMarkerCount {
@@ -193,7 +196,7 @@ func (p *restorePlan) buildWrite(request *protocol.RestoreRequest, response *pro
 			response.ChangedSlideMarkers = append(response.ChangedSlideMarkers, step.slideMarker)
 		}
 		switch action := step.getAction(); {
-		case p.repeatsMarker && (action != "" || !isMarker || !step.past.Exists):
+		case p.repeatsMarker && (action != "" || !isMarker || !step.past.Exists || p.hasOutdatedMarker):
 			continue
 		case p.repeatsMarker:
 			mutation.Kind, mutation.Info = protocol.MutationPut, step.past.Info

@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 
 	"stripeseal/internal/base/tile"
@@ -111,7 +110,9 @@ type restorePlan struct {
 	maxKeyCount int
 	// repeatsMarker is that of the request.
 	repeatsMarker bool
-	steps         []restoreStep
+	// hasOutdatedMarker means that the only step is a marker whose slide had changed again by asOf.
+	hasOutdatedMarker bool
+	steps             []restoreStep
 }
 
 // restoreStep is a key that may have changed after asOf.
@@ -194,42 +195,6 @@ func (w restorer) markLostStates(steps []restoreStep) error {
 		steps[index].past.IsLost = steps[index].past.IsLost || items[index].IsLost()
 	}
 	return err
-}
-
-// findSlideMarkers sets the slideMarker of steps. shardKeys is the shard's range.
-func (p *restorePlan) findSlideMarkers(index tileindex.Index, shardKeys tile.Range) error {
-	var previous tile.RoutingKey
-	err := index.ReadSlides(shardKeys, func(slides *tileindex.SlideReader) {
-		for position := range p.steps {
-			step := &p.steps[position]
-			locality := step.live.Key.GetLocality()
-			_, directory := locality.Split()
-			if locality == previous || directory == "" || !p.selection.ContainsPrefix(directory) {
-				continue
-			}
-			previous = locality
-			slide, _ := slides.GetSlide(locality)
-			isSpanning := !shardKeys.Contains(locality) || !shardKeys.Contains(tile.GetPrefixEnd(locality))
-			if isSpanning || slide.Completion != (tileindex.Stamp{}) && (!slide.IsComplete() || p.changesSlide(position)) {
-				step.slideMarker = directory + tileindex.CompletionMarker
-			}
-		}
-	})
-	if errors.Is(err, tileindex.ErrSlidesUnknown) {
-		return nil
-	}
-	return err
-}
-
-// changesSlide reports whether a step of the slide of steps[first] has an action.
-func (p *restorePlan) changesSlide(first int) bool {
-	keys := tileindex.GetLocalityRange(p.steps[first].live.Key.GetLocality())
-	for index := first; index < len(p.steps) && keys.Contains(p.steps[index].live.Key); index++ {
-		if p.steps[index].getAction() != "" {
-			return true
-		}
-	}
-	return false
 }
 
 // getAction returns "" if the key has its past state. It does not compare contents, whose digests a client can forge.

@@ -68,7 +68,7 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 		case protocol.MutationPut:
 			if versions.addVersion(index); o.IsRestore() {
 				versions.restoreTile(index)
-				c.update.NoteChange(target, stamp, true)
+				c.update.NoteChange(target, stamp, !o.Versioning.CompletesNoSlide)
 				continue
 			}
 			attributes := getNewAttributes(mutation, target)

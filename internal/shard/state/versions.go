@@ -45,6 +45,8 @@ type Versioning struct {
 	ID string
 	// ClockError is the milliseconds by which the ModifiedAt of the write is after its likely time.
 	ClockError int64
+	// CompletesNoSlide keeps the restored markers from completing their slides.
+	CompletesNoSlide bool
 	// Holders is empty unless the write is a restore, whose puts bring no content. It then has the ID of the version
 	// with the content of each mutation, which is empty for a delete and for the live tile.
 	Holders []string
@@ -55,7 +57,7 @@ type Versioning struct {
 
 func (v *Versioning) append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendBytes(append(buffer, versionedWriteKind), v.ID), v.ClockError)
-	buffer = wire.AppendUvarint(buffer, len(v.Holders))
+	buffer = wire.AppendUvarint(wire.AppendBool(buffer, v.CompletesNoSlide), len(v.Holders))
 	previous := ""
 	for _, holder := range v.Holders {
 		buffer, previous = wire.AppendKey(buffer, previous, holder), holder
@@ -64,7 +66,7 @@ func (v *Versioning) append(buffer []byte) []byte {
 }
 
 func readVersionedWrite(reader *wire.Reader) *WriteOperation {
-	versioning, previous := &Versioning{ID: reader.Text(), ClockError: int64(reader.Uvarint())}, ""
+	versioning, previous := &Versioning{ID: reader.Text(), ClockError: int64(reader.Uvarint()), CompletesNoSlide: reader.Bool()}, ""
 	versioning.Holders = codec.ReadSlice(reader, func(reader *wire.Reader) string {
 		previous = reader.Key(previous)
 		return previous

@@ -370,3 +370,30 @@ func TestLostRetainedTilesDelayNoSalvageAndAreNotRestored(t *testing.T) {
 		h.WaitUntilHealthy()
 	})
 }
+
+func TestRestoreCompletesNoSlideThatHadChangedAfterItsMarker(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		marker := h.name + "_files/_SUCCESS"
+		putEmptyTile := func(key string) {
+			h.tiles[key] = modelTile{}
+			h.Require(getError(h.sender.client.Put(background, undeleteBucket, client.Tile{Key: key})))
+			h.Sleep(time.Second)
+		}
+		h.putSlide(40)
+		for _, changeSlide := range []func(){
+			func() { putEmptyTile(h.name + "_files/0/late") },
+			func() { h.deletePrefix(background, h.name+"_files/12/1_") },
+		} {
+			putEmptyTile(marker)
+			changeSlide()
+			changed := h.getLastSnapshot()
+			for _, prefix := range []string{"_files/12/0_", "_files/"} {
+				h.deletePrefix(background, h.name+prefix)
+				h.requireRestore(changed, nil)
+				if slide := h.verifySlideRecords().findSlide(h.findNewestMap(), undeleteBucket, marker); slide.IsComplete() {
+					h.Fatalf("the restore of %s has completed the slide: %+v", prefix, slide)
+				}
+			}
+		}
+	})
+}
