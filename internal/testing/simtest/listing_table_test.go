@@ -1,0 +1,138 @@
+package simtest
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/cluster/recovery"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/rpc"
+)
+
+// destroySegments corrupts every chunk of the selected segments on all machines, and empties all caches.
+func (s *indexedSlide) destroySegments(isSelected func(chunkstore.SegmentID) bool) (destroyed []chunkstore.SegmentID) {
+	s.killAll()
+	for _, machine := range s.Machines {
+		_, chunks := scanDisk(machine.CapacityDisks[0])
+		for _, chunk := range chunks {
+			if id := chunk.ID.Segment; isSelected(id) {
+				machine.CapacityDisks[0].CorruptBytes(simcluster.CapacityFileName, chunk.Offset+chunkstore.HeaderSize, int64(chunk.Length))
+				destroyed = append(destroyed, id)
+			}
+		}
+	}
+	startIfStopped(s.Machines...)
+	s.waitUntil(func() error {
+		return getError(s.Administer(control.AdminRequest{Action: control.ChangeSettings, Settings: clustermap.Settings{ScrubPeriod: time.Minute}}))
+	})
+	return destroyed
+}
+
+func (s *indexedSlide) listUnreadable() (keys []string) {
+	command := &recovery.Command{Scheduler: s.Main, Transport: s.Operator, Addresses: s.GetAddresses()}
+	s.Require(command.VisitUnreadable(background, func(_, key string) { keys = append(keys, key) }))
+	return keys
+}
+
+func (s *indexedSlide) waitUntilFreed(segments []chunkstore.SegmentID) {
+	s.waitUntil(func() error {
+		for _, machine := range s.Machines {
+			_, chunks := scanDisk(machine.CapacityDisks[0])
+			if slices.ContainsFunc(chunks, func(chunk chunkstore.FoundChunk) bool { return slices.Contains(segments, chunk.ID.Segment) }) {
+				return errors.New("a destroyed segment is not freed")
+			}
+		}
+		return nil
+	})
+}
+
+func TestLostListingTableIsWrittenAgainFromTheTrailers(t *testing.T) {
+	runWithIndexedSlide(t, func(s *indexedSlide) {
+		tables := s.destroySegments(chunkstore.SegmentID.IsListingTable)
+		if len(tables) == 0 {
+			s.Fatalf("the disks have no listing table")
+		}
+		s.requireListing(s.infos)
+		s.Sleep(time.Minute)
+		s.waitUntilFreed(tables)
+		s.WaitForStatus("a new slide index", time.Minute, func(current *status.Status) bool {
+			return current.Health == status.HealthOK && current.SlideIndexTileCount > indexedTileCount*9/10
+		})
+		s.requireListing(s.infos)
+		s.requireInfos("GetBatch", s.listInfos(s.client.GetBatch(background, simcluster.Bucket, s.keys)), s.infos)
+	})
+}
+
+func TestTilesThatLoseTheirPageAndTheirSegmentAreListedAsUnreadable(t *testing.T) {
+	runWithIndexedSlide(t, func(s *indexedSlide) {
+		var lostSegment chunkstore.SegmentID
+		destroyed := s.destroySegments(func(id chunkstore.SegmentID) bool {
+			if lostSegment == (chunkstore.SegmentID{}) && !id.IsListingTable() && !id.IsCheckpointPart() {
+				lostSegment = id
+			}
+			return id == lostSegment || id.IsListingTable()
+		})
+		s.Sleep(2 * time.Minute)
+		var failedKeys []string
+		var intactInfos []client.Info
+		for index, result := range s.client.GetBatch(background, simcluster.Bucket, s.keys) {
+			if errors.Is(result.Err, client.ErrNotFound) {
+				s.Fatalf("%s is not found", s.keys[index])
+			} else if result.Err != nil {
+				failedKeys = append(failedKeys, s.keys[index])
+			} else {
+				intactInfos = append(intactInfos, s.infos[index])
+			}
+		}
+		if listed := s.listUnreadable(); len(failedKeys) == 0 || len(failedKeys) > 10 || !slices.Equal(listed, failedKeys) {
+			s.Fatalf("the reads of %q fail, and %q are listed as unreadable", failedKeys, listed)
+		}
+		page, err := s.client.List(background, simcluster.Bucket, client.ListOptions{})
+		if err != nil || len(page.Tiles) != indexedTileCount {
+			s.Fatalf("a listing has %d of %d tiles, and the error %v", len(page.Tiles), indexedTileCount, err)
+		}
+		for _, result := range s.client.DeleteBatch(background, simcluster.Bucket, failedKeys) {
+			s.Require(result.Err)
+		}
+		s.waitUntilFreed(destroyed)
+		s.WaitUntilHealthy()
+		s.requireListing(intactInfos)
+	})
+}
+
+func TestColdRequestsForIndexedTilesReadFewChunks(t *testing.T) {
+	runWithIndexedSlide(t, func(s *indexedSlide) {
+		countReads := func(request func()) (readCount int) {
+			s.killAll()
+			startIfStopped(s.Machines...)
+			s.WaitUntilHealthy()
+			s.onStep = func(step simcluster.Step) {
+				if step.Method == rpc.MethodReadChunk || step.Method == rpc.MethodReadChunkBulk {
+					readCount++
+				}
+			}
+			request()
+			s.onStep = nil
+			return readCount
+		}
+		counts := [...]int{
+			countReads(func() { s.listInfos(s.client.GetBatch(background, simcluster.Bucket, s.keys[:1])) }),
+			countReads(func() { s.listInfos(s.client.HeadBatch(background, simcluster.Bucket, s.keys[:1])) }),
+			countReads(func() {
+				if _, _, err := s.client.Get(background, simcluster.Bucket, "slide/050.png"); !errors.Is(err, client.ErrNotFound) {
+					s.Fatalf("a get of an absent key returned %v", err)
+				}
+			}),
+		}
+		if expected := [...]int{1, 1, 0}; counts != expected {
+			s.Fatalf("a get, a head and a get of an absent key have read %v chunks, expected %v", counts, expected)
+		}
+	})
+}
