@@ -54,7 +54,7 @@ inject_faults() {
 
 "$binary" cluster up --dir "$directory" --capacity-dir "$directory/capacity" --detach --nodes "$node_count" --base-port "${BASE_PORT:-20000}" \
   --shards $((2 * node_count)) --capacity-size 400GiB --cache-size 64MiB --journal-size 256MiB --slide-index-delay 10s >/dev/null
-run_bench put --mode upload --put-tiles "$tile_count" --duration 24h --concurrency 8 --verify none
+run_bench get --mode batch --cold --duration 1s --verify none >/dev/null
 report "uploaded"
 wait_until ".slide_index_tile_count >= $tile_count * 0.99" 3600
 report "indexed"

@@ -2,7 +2,6 @@ package chunkstore
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/RaduBerinde/btreemap"
 )
@@ -20,20 +19,42 @@ type allocator struct {
 	fullSlotCount int
 }
 
-// newAllocator returns an allocator in which all blocks outside used are clean. It sorts used.
+// newAllocator returns an allocator in which all blocks outside used are clean. It overwrites used.
 func newAllocator(blockCount, fullBlockCount int, used []blockRun) *allocator {
 	a := &allocator{fullBlockCount: fullBlockCount, clean: newBlockSet()}
 	a.byCount = btreemap.New[blockRun, struct{}](treeDegree, func(left, right blockRun) int {
 		return cmp.Or(left.count-right.count, left.first-right.first)
 	})
 	a.clean.onChange = a.countRun
-	slices.SortFunc(used, func(left, right blockRun) int { return left.first - right.first })
 	end := 0
-	for _, run := range append(used, blockRun{first: blockCount}) {
+	for _, run := range append(sortRuns(used, blockCount), blockRun{first: blockCount}) {
 		a.clean.setRun(blockRun{first: end, count: run.first - end}, true)
 		end = max(end, run.getEnd())
 	}
 	return a
+}
+
+// sortRuns returns runs by their first block, which is at most maxBlock, and overwrites them. It is a radix sort, which
+// for the millions of slots of a disk is several times as fast as slices.SortFunc.
+func sortRuns(runs []blockRun, maxBlock int) []blockRun {
+	const digitBits = 11
+	sorted := make([]blockRun, len(runs), len(runs)+1)
+	for shift := 0; maxBlock>>shift > 0; shift += digitBits {
+		var starts [1<<digitBits + 1]int
+		for _, run := range runs {
+			starts[run.first>>shift%(1<<digitBits)+1]++
+		}
+		for digit := range 1 << digitBits {
+			starts[digit+1] += starts[digit]
+		}
+		for _, run := range runs {
+			start := &starts[run.first>>shift%(1<<digitBits)]
+			sorted[*start] = run
+			*start++
+		}
+		runs, sorted = sorted, runs
+	}
+	return runs
 }
 
 func (a *allocator) countRun(run blockRun, isAdded bool) {

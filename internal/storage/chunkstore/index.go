@@ -51,6 +51,8 @@ type slotIndex struct {
 	buckets     []uint32
 	firstUnused uint32
 	count       int
+	// linkedCount is the first entries that the buckets cover. Linking many at once overlaps their cache misses.
+	linkedCount int
 }
 
 func (x *slotIndex) getBucket(id ChunkID) *uint32 {
@@ -67,6 +69,7 @@ func (x *slotIndex) find(id ChunkID) *slot {
 	if x.count == 0 {
 		return nil
 	}
+	x.linkNewEntries()
 	for link := *x.getBucket(id); link != 0; link = x.entries[link-1].next {
 		if entry := &x.entries[link-1]; entry.getID() == id {
 			return entry
@@ -80,6 +83,12 @@ func (x *slotIndex) linkEntry(index int) {
 	x.entries[index].next, *bucket = *bucket, uint32(index+1)
 }
 
+func (x *slotIndex) linkNewEntries() {
+	for ; x.linkedCount < len(x.entries); x.linkedCount++ {
+		x.linkEntry(x.linkedCount)
+	}
+}
+
 // reserve prepares an empty index for count entries.
 func (x *slotIndex) reserve(count int) {
 	x.entries, x.buckets = make([]slot, 0, count), make([]uint32, 1<<bits.Len(uint(count)))
@@ -88,24 +97,21 @@ func (x *slotIndex) reserve(count int) {
 // insert adds an entry whose ID is absent.
 func (x *slotIndex) insert(entry slot) {
 	if x.count == len(x.buckets) {
-		x.buckets = make([]uint32, max(2*x.count, 16))
-		for index := range x.entries {
-			x.linkEntry(index)
-		}
+		x.buckets, x.linkedCount = make([]uint32, max(2*x.count, 16)), 0
 	}
-	index := len(x.entries)
 	if x.firstUnused == 0 {
 		x.entries = append(x.entries, entry)
 	} else {
-		index = int(x.firstUnused - 1)
+		index := int(x.firstUnused - 1)
 		x.firstUnused, x.entries[index] = x.entries[index].next, entry
+		x.linkEntry(index)
 	}
-	x.linkEntry(index)
 	x.count++
 }
 
-// remove deletes an entry that find returned.
+// remove deletes an entry that find or iterate returned.
 func (x *slotIndex) remove(entry *slot) {
+	x.linkNewEntries()
 	link := x.getBucket(entry.getID())
 	for &x.entries[*link-1] != entry {
 		link = &x.entries[*link-1].next

@@ -157,6 +157,7 @@ func (t *table) replay(batches [][]byte) error {
 	for _, block := range slices.Sorted(maps.Keys(freedSizes)) {
 		t.addFreed(freedExtent{block: block, size: freedSizes[block]})
 	}
+	t.index.linkNewEntries()
 	t.resetAllocator()
 	return nil
 }
@@ -186,7 +187,8 @@ func (t *table) replaySlot(reader *wire.Reader, state slotState, freedSizes map[
 	if len(runs) > 0 {
 		isValid = len(runs) > 1 && runs[0].first == block && holdsExactly(runs, length)
 	}
-	if !isValid || t.index.find(id) != nil || t.splitRuns[entry.sequence] != nil {
+	// A table snapshot has no duplicates, and the search for them would take a third of a restart.
+	if !isValid || state != slotStored && t.index.find(id) != nil || t.splitRuns[entry.sequence] != nil {
 		reader.Fail()
 		return
 	}

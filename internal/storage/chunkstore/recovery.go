@@ -89,6 +89,9 @@ func (t *table) sampleSlots(limit int) (sample []*slot) {
 // listNewestSlots returns the stored slots with the highest sequences, newest first.
 func (t *table) listNewestSlots() (newest []*slot) {
 	for entry := range t.index.iterate(slotStored) {
+		if len(newest) == newestCheckCount && entry.sequence < newest[newestCheckCount-1].sequence {
+			continue
+		}
 		index, _ := slices.BinarySearchFunc(newest, entry, func(a, b *slot) int { return cmp.Compare(b.sequence, a.sequence) })
 		newest = slices.Insert(newest, index, entry)
 		newest = newest[:min(len(newest), newestCheckCount)]
