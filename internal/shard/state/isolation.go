@@ -15,6 +15,9 @@ const (
 	maxIsolatedSlideCount = 2048
 	// maxSizedSlideCount bounds slideIsolation.directorySizes.
 	maxSizedSlideCount = 4 * maxIsolatedSlideCount
+	// A slide stays isolated until maxIndexedSlideCount later ones have slide indexes, so that the deletes of its
+	// entries overlap no other slide. Its few remaining entries then share a table again.
+	maxIndexedSlideCount = 16
 	// minIsolatedIndexSize is the tile count from which the entries of a shard get tables of their own.
 	minIsolatedIndexSize = 8000
 )
@@ -24,8 +27,10 @@ type slideIsolation struct {
 	// directorySizes is the total directory size of the recently added segments that hold one locality.
 	directorySizes map[tile.RoutingKey]int
 	// hashes is the isolated slides, oldest first.
-	hashes    []tile.RoutingKey
-	isChanged bool
+	hashes []tile.RoutingKey
+	// indexedHashes is the further ones that have a slide index, oldest first. It is not stored.
+	indexedHashes []tile.RoutingKey
+	isChanged     bool
 }
 
 // getSlideHash returns "" unless the segment holds one locality.
@@ -63,11 +68,20 @@ func (s *slideIsolation) removeSegment(record SegmentRecord) {
 	}
 }
 
+// addBlock starts the end of the isolation of the block's slide.
+func (s *slideIsolation) addBlock(lastKey tile.RoutingKey) {
+	if index := slices.Index(s.hashes, lastKey.GetHashPrefix()); index >= 0 {
+		s.indexedHashes = append(s.indexedHashes[max(len(s.indexedHashes)+1-maxIndexedSlideCount, 0):], s.hashes[index])
+		s.hashes, s.isChanged = slices.Delete(s.hashes, index, index+1), true
+	}
+}
+
 // isolateSlides gives the index entries of each large slide tables of their own, which later slides
 // do not cause to be rewritten. The caller holds the mutex.
 func (m *Machine) isolateSlides() {
-	m.isIndexIsolated, m.segments.isolation.isChanged = m.totals.TileCount >= minIsolatedIndexSize, false
-	m.GetView().GetIndex().IsolateLocalities(m.segments.isolation.hashes, m.isIndexIsolated)
+	isolation := &m.segments.isolation
+	m.isIndexIsolated, isolation.isChanged = m.totals.TileCount >= minIsolatedIndexSize, false
+	m.GetView().GetIndex().IsolateLocalities(slices.Concat(isolation.hashes, isolation.indexedHashes), m.isIndexIsolated)
 }
 
 // updateIsolation ends each apply.

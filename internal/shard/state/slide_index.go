@@ -68,6 +68,7 @@ func (o *IndexOperation) apply(c *applyContext) WriteResult {
 		}
 		c.update.GetBlocks().AddBlock(block.LoadedBlock, o.records[index])
 		blockEffects{c}.countBlock(&block.Block, 1)
+		c.segments.isolation.addBlock(block.LastKey)
 		c.applied.HasShrunkStore = true
 	}
 	return WriteResult{}

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
@@ -30,6 +31,7 @@ var (
 	fillDirectory     = flag.String("fill.dir", "", "result of BenchmarkDenseFill; without it, BenchmarkDenseNode is skipped")
 	fillSlideCount    = flag.Int("fill.slides", 0, "as for BenchmarkDenseFill")
 	capacityDirectory = flag.String("density.capacity-dir", "", "directory for sparse files of 30 TB, on XFS or tmpfs")
+	losesSSD          = flag.Bool("density.lose-ssd", false, "also time the loss of an SSD, which needs the space of the index again")
 	densePort         = flag.Int("density.port", 0, "first port of the cluster; the default is a free range")
 )
 
@@ -153,6 +155,17 @@ func (c *denseCluster) timeStart(nodeCount int, metric string) {
 	c.b.Logf("%s: %v", metric, time.Since(startedAt))
 }
 
+// timeLostSSD reports the time until full redundancy after node 1 starts with an empty SSD.
+func (c *denseCluster) timeLostSSD() {
+	c.killNodes(1)
+	c.require(os.RemoveAll(node.GetStateDirectory(c.Nodes[0].Directory)))
+	startedAt := time.Now()
+	c.require(c.StartNode(0))
+	current := clustertest.WaitForHealth(c.b, c.Cluster, status.HealthOK, time.Hour)
+	c.b.ReportMetric(time.Since(startedAt).Seconds(), "lost-ssd-s")
+	c.b.ReportMetric(float64(current.CapacityBytesWritten["repair"]), "repaired-B")
+}
+
 // BenchmarkDenseNode gives five nodes the index of BenchmarkDenseFill, and node 1 as many chunks as belong to 40 replicas,
 // on four sparse disks of 30 TB. It times its restart while every quorum needs it. Run it with -benchtime 1x.
 func BenchmarkDenseNode(b *testing.B) {
@@ -198,4 +211,7 @@ func BenchmarkDenseNode(b *testing.B) {
 	b.ReportMetric(time.Since(startedAt).Seconds(), "status-s")
 	b.ReportMetric(clustertest.ReadMemory(b, c.Nodes[0].PID, "VmHWM"), "peak-MiB")
 	b.ReportMetric(clustertest.ReadMemory(b, c.Nodes[0].PID, "VmRSS"), "resident-MiB")
+	if *losesSSD {
+		c.timeLostSSD()
+	}
 }

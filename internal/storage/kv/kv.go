@@ -83,7 +83,7 @@ type Store interface {
 	// Compact rewrites span so that no file holds its deleted keys or values. pattern, unless nil, covers inner
 	// parts of span, where that holds only for the keys that it selects.
 	Compact(span Span, pattern *KeyPattern) error
-	// ReclaimDeleted rewrites the files of which a large part is deleted.
+	// ReclaimDeleted rewrites the files of which a large part is deleted, and merges adjacent small ones.
 	ReclaimDeleted() error
 	// IsolateSpans replaces the spans inside within whose keys should share no file with other keys.
 	// It affects only the bytes written, and is forgotten at a restart.

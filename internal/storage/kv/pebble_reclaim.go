@@ -39,25 +39,20 @@ func (p *Pebble) reclaimDeleted() error {
 			return err
 		}
 	}
-	return nil
+	return p.mergeSmallTables()
 }
 
 // selectReclaimedSpans returns disjoint spans, in order.
 func selectReclaimedSpans(tables []pebble.SSTableInfo) (spans []Span) {
-	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	slices.SortFunc(tables, compareTableStarts)
 	for _, table := range tables {
 		deletedSize := table.TableStats.PointDeletionsBytesEstimate + table.TableStats.RangeDeletionsBytesEstimate
 		if reclaimDivisor*deletedSize < table.Size {
 			continue
 		}
-		span, rewrittenSize := Span{Start: table.Smallest.UserKey, End: slices.Concat(table.Largest.UserKey, []byte{0})}, uint64(0)
-		for _, other := range tables {
-			if overlapsTable(span, other) {
-				rewrittenSize += other.Size
-			}
-		}
+		span := getTableSpan(table)
 		switch last := len(spans) - 1; {
-		case reclaimDivisor*deletedSize < rewrittenSize:
+		case reclaimDivisor*deletedSize < sumOverlappingTables(span, tables):
 		case last < 0 || bytes.Compare(span.Start, spans[last].End) > 0:
 			spans = append(spans, span)
 		case bytes.Compare(span.End, spans[last].End) > 0:
@@ -65,4 +60,22 @@ func selectReclaimedSpans(tables []pebble.SSTableInfo) (spans []Span) {
 		}
 	}
 	return spans
+}
+
+func compareTableStarts(a, b pebble.SSTableInfo) int {
+	return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey)
+}
+
+func getTableSpan(table pebble.SSTableInfo) Span {
+	return Span{Start: table.Smallest.UserKey, End: slices.Concat(table.Largest.UserKey, []byte{0})}
+}
+
+// sumOverlappingTables returns the bytes that a compaction of span rewrites.
+func sumOverlappingTables(span Span, tables []pebble.SSTableInfo) (size uint64) {
+	for _, table := range tables {
+		if overlapsTable(span, table) {
+			size += table.Size
+		}
+	}
+	return size
 }
