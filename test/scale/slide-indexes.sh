@@ -60,7 +60,6 @@ wait_until ".slide_index_tile_count >= $tile_count * 0.99" 3600
 report "indexed"
 sleep 120
 report "two minutes later"
-run_bench verify --mode batch --preloaded
 inject_faults &
 run_bench peak --preloaded --mode batch --rate "${RATE:-8000}" --duration "${DURATION:-90s}" --expiry prefix --verify all
 wait $!

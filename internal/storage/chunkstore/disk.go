@@ -56,7 +56,7 @@ type capacityDisk struct {
 	// rebuildWatchdog, unless nil, applies while state is DiskRebuilding.
 	rebuildWatchdog *device.Watchdog
 	isHung          bool
-	// restoreDeadline is not 0 if the table is to be restored from its copy. It applies while state is DiskRebuilding.
+	// restoreDeadline is not 0 if the table is to be loaded, or restored from its copy. It applies while state is DiskRebuilding.
 	restoreDeadline time.Duration
 	// fileSystemFullUntil is fileSystemFullTime after the last chunk that needed the file system's reserve.
 	fileSystemFullUntil time.Duration

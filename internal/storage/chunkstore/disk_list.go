@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// rebuildWaitTime is how long SetDisks waits for rebuilds, which then continue in the background.
-	rebuildWaitTime = 5 * time.Second
+	// rebuildWaitTime is how long SetDisks waits for rebuilds and deferred loads, which then continue in the background.
+	rebuildWaitTime = 2 * time.Second
 	// closeWaitTime is how long SetDisks waits for the last I/O of a disk that is out of service.
 	closeWaitTime = 5 * time.Second
 )

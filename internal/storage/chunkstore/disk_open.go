@@ -24,6 +24,8 @@ type diskOpening struct {
 	// table must be rebuilt, and may be nil, if there is a rebuildReason.
 	table         *table
 	rebuildReason error
+	// isLoadDeferred means that startDisk loads the table, which takes seconds for a large disk.
+	isLoadDeferred bool
 	// suspects are the chunks of table that may be torn or damaged.
 	suspects []ChunkID
 	// isLabelRecovered means that the disk's label is damaged or has Config.FormerNodeID, and must be written again.
@@ -80,7 +82,7 @@ func (s *Store) runOpeningSteps(openings []*diskOpening, steps ...func(*diskOpen
 	return nil
 }
 
-// inspectDisk opens the disk, and reads its label and its table. It writes nothing.
+// inspectDisk opens the disk, and reads its label and, unless that is deferred, its table. It writes nothing.
 func (o *diskOpening) inspectDisk(onOpen func(device.File)) (err error) {
 	d := o.disk
 	config := &d.store.config
@@ -125,18 +127,28 @@ func (o *diskOpening) inspectDisk(onOpen func(device.File)) (err error) {
 	}
 	d.log = newTableLog(config.MetadataDisk, &d.label)
 	d.planTable()
-	loaded, suspects, err := d.loadTable()
-	if errors.Is(err, ErrIncompatible) {
+	if o.isLoadDeferred = d.copy.area.count > 0 && d.log.exists(); o.isLoadDeferred {
+		d.setRestoreDeadline(config.Scheduler.Now() + maxRestoreTime)
+	} else if err := o.loadTable(); err != nil {
 		return err
 	}
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(o.rebuildReason, fs.ErrNotExist) {
 		o.hasNewGeneration, d.label.Generation = d.label.Generation != config.Generation, config.Generation
 	} else if d.label.Generation > config.Generation {
 		return fmt.Errorf("%w: the node's SSD has generation %d, but the disk has been used with another SSD since forced recovery %d; "+
 			"start the node with that SSD, or with an empty one", ErrIncompatible, config.Generation, d.label.Generation)
 	}
-	if o.table, o.suspects, o.rebuildReason = loaded, suspects, err; o.hasTableToRestore() {
-		d.setRestoreDeadline(config.Scheduler.Now() + maxRestoreTime)
+	return nil
+}
+
+// loadTable returns an error only if no rebuild may follow.
+func (o *diskOpening) loadTable() error {
+	d := o.disk
+	if o.table, o.suspects, o.rebuildReason = d.loadTable(); errors.Is(o.rebuildReason, ErrIncompatible) {
+		return o.rebuildReason
+	}
+	if o.hasTableToRestore() {
+		d.setRestoreDeadline(d.store.config.Scheduler.Now() + maxRestoreTime)
 	}
 	return nil
 }
@@ -276,6 +288,9 @@ func (o *diskOpening) startDisk() {
 			d.store.config.Logger.Warn("cannot write the copy of the label", "file", d.config.Path, "error", err)
 		}
 	}
+	if err == nil && o.isLoadDeferred {
+		err = d.useFiles(o.loadTable)
+	}
 	if err == nil && o.rebuildReason == nil {
 		err = d.useFiles(func() error {
 			headerless, mismatch := d.checkRebuiltSlots(o.table, o.suspects)
@@ -284,6 +299,7 @@ func (o *diskOpening) startDisk() {
 		})
 	}
 	if err == nil && o.rebuildReason != nil && !o.restoreFromCopy() {
+		d.setRestoreDeadline(0)
 		d.store.config.Logger.Warn("rebuilding the slot table from chunk headers", "file", d.config.Path, "reason", o.rebuildReason)
 		var headerless []ChunkID
 		if err = d.useFiles(func() (err error) { o.table, headerless, err = d.rebuildTable(o.table); return err }); err != nil {

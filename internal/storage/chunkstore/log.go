@@ -3,6 +3,7 @@ package chunkstore
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/storage/device"
@@ -63,6 +64,12 @@ func decodeFrames(content []byte, nonce uint64) (batches [][]byte, end int64, er
 		end = offset
 	}
 	return batches, end, nil
+}
+
+// exists reports whether the table snapshot and the log are known to exist.
+func (l *tableLog) exists() bool {
+	names, _ := l.disk.List(l.name) // after an error, load finds out
+	return slices.Contains(names, l.name+".checkpoint") && slices.Contains(names, l.name+".log")
 }
 
 // load returns the version and the records of the table snapshot, and the records of each frame.

@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -157,5 +158,21 @@ func TestEraseReachesTheResidueInTheCopyArea(t *testing.T) {
 		if !n.loseSSD() {
 			t.Error("the disk has no copy")
 		}
+	})
+}
+
+func TestOpenDoesNotWaitForTheTableOfALargeDisk(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.enableTableCopies(16 << 20)
+		n.start()
+		n.writeRange(0, 10)
+		n.crash()
+		n.ssd.InjectDelay(time.Second)
+		n.start()
+		if _, _, err := n.client.FindMissing(testAddress, makeIDs(0, 10)); !n.store.GetStatus().IsRebuilding || !errors.Is(err, ErrBusy) {
+			t.Fatalf("FindMissing has returned %v, expected ErrBusy while the table is loaded", err)
+		}
+		n.sleep(time.Minute)
+		n.requireMissingCount(makeIDs(0, 10), 0)
 	})
 }

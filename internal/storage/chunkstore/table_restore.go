@@ -10,7 +10,7 @@ import (
 const (
 	// defaultMinTableCopyDiskSize takes about five minutes to scan.
 	defaultMinTableCopyDiskSize = 64 << 30
-	// maxRestoreTime is how long a disk that restores its table postpones the repair of its chunks.
+	// maxRestoreTime is how long a disk that loads or restores its table postpones the repair of its chunks.
 	maxRestoreTime = 30 * time.Minute
 )
 
@@ -61,7 +61,6 @@ func (o *diskOpening) restoreFromCopy() bool {
 	if !errors.Is(err, errNoTableCopy) {
 		logger.Warn("cannot restore the slot table from its copy", "file", d.config.Path, "error", err)
 	}
-	d.setRestoreDeadline(0)
 	return false
 }
 
