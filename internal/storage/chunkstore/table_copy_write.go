@@ -130,7 +130,7 @@ func (d *capacityDisk) listUnsettledBlocks() *blockSet {
 // writeCopyRecords writes the stored slots of state to the half of root, and completes root.
 func (d *capacityDisk) writeCopyRecords(state *snapshot, root *copyRoot) error {
 	area := d.copy.area
-	stored := snapshot{encoder: state.encoder, splitRuns: state.splitRuns}
+	stored := snapshot{encoder: state.encoder, splitRuns: state.splitRuns, scrub: state.scrub}
 	stored.entries = slices.DeleteFunc(state.entries, func(entry slot) bool { return entry.state != slotStored })
 	records := stored.appendRecords(nil)
 	if len(records) > area.getMaxRecordsSize() {
