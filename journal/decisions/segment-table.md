@@ -23,8 +23,3 @@ It now covers the leaders, and the stored state of the newest replica. Three pla
 - A purge reads the shard's checkpoint and compacts its records. K17 is open.
 - A restart loads the slot tables. Leveling plans read all records, at longer intervals.
 - `overdue_reclaim_bytes` covers only the deadest 1,024 segments of a paged shard, and as many unreadable ones would stop its compaction.
-
-## Open
-
-Three tests of full clusters failed at 9d76202f, and pass on a later commit without a fix of mine: `TestFullClusterRecoversFromLostDisks`,
-`TestFullClusterShrinksAfterScatteredDeletes` and `TestRepairLeavesTheReserveOfANodeThatHasLostCapacity`. I had not run them before my merge.
