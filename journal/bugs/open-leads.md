@@ -233,7 +233,7 @@ Not done:
 
 None was diagnosed or fixed. Each repeats at that commit.
 
-- The full-cluster tests are [traced](space/repair-backoff-blocks-compaction.md), except `TestFullClusterRecoversFromLostDisks`, seed 1: a full cluster stays degraded for over 2 minutes.
+- The full-cluster tests are [traced](space/repair-backoff-blocks-compaction.md).
 - `TestSlowNodeIsNamedAndAvoided`: a flapping node is avoided, but labelled slow.
 
 A CI run of 2d407968 hung for 90 minutes, in a step that its output did not name: one of the Python, module, client, browser or deployment tests.

@@ -59,9 +59,9 @@ func planFragments(tags []partTag, candidates []int, copyCount int) []partTag {
 func (a *redundancyCheck) listCandidates(size int) []int {
 	return slices.DeleteFunc(slices.Clone(a.answering), func(index int) bool {
 		if a.table.self.contains(index) {
-			return !a.replica.host.getSpace().hasCapacity(size, reserveLimit)
+			return !a.replica.host.getSpace().hasCapacity(size, hardLimit)
 		}
-		return !a.table.peers[index].getSpace().hasCapacity(size, reserveLimit)
+		return !a.table.peers[index].getSpace().hasCapacity(size, hardLimit)
 	})
 }
 
@@ -165,7 +165,7 @@ func (h *Host) storeRestoredParts(key replicaKey, parts []offeredPart) (tags []b
 	if r == nil {
 		return nil, errReplicaMissing
 	}
-	if !packSpace(h.refreshUsage()).hasCapacity(sumPartSizes(parts), reserveLimit) {
+	if !packSpace(h.refreshUsage()).hasCapacity(sumPartSizes(parts), hardLimit) {
 		return nil, ErrStagingFull
 	}
 	var sequence journal.Sequence

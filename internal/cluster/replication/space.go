@@ -7,8 +7,8 @@ import "stripeseal/internal/storage/journal"
 const (
 	pressureLimit = 8  // live payloads above which shards seal early
 	clientLimit   = 12 // proposals
-	reserveLimit  = 13 // proposals with UsesReserve, and repair
-	hardLimit     = 14 // payloads that a leader has admitted already
+	reserveLimit  = 13 // proposals with UsesReserve
+	hardLimit     = 14 // payloads that a leader has admitted already, and their repair
 	logLimit      = 15 // entries without a payload, while a log truncation can free space
 )
 
