@@ -92,6 +92,20 @@ func (m *indexModel) writeRandomly() {
 	m.plain.commit(&write, stagedSize)
 }
 
+// insertRandomly puts absent keys, for which the apply need not read the index.
+func (m *indexModel) insertRandomly() {
+	for range 20 {
+		key := m.drawKey()
+		if tiles, _ := m.listTiles(m.indexed, tile.Range{Start: key, End: key + "\x00"}); len(tiles) == 0 {
+			_, name := key.Split()
+			write := WriteOperation{Bucket: slideBucket, ModifiedAt: m.indexed.now, IsInsert: true}
+			write.Mutations = []protocol.Mutation{{Key: name, Info: tile.Info{Size: 3}}}
+			m.indexed.commit(&write, 3)
+			m.plain.commit(&write, 3)
+		}
+	}
+}
+
 // indexRandomly replaces the entries from a random key up to the next block. A write may overtake it.
 func (m *indexModel) indexRandomly() {
 	start := m.drawKey()
@@ -212,6 +226,7 @@ func TestSlideIndexesMatchPlainEntries(t *testing.T) {
 			m.writeRandomly()
 			steps := []func(){
 				m.writeRandomly, m.writeRandomly, m.indexRandomly, m.indexRandomly, m.indexRandomly, m.movePages, m.deleteBlocks,
+				func() { m.indexed.balancePartitions(8, 20); m.deleteBlocks(); m.insertRandomly() },
 				func() { m.expandRange(tile.Range{Start: m.drawKey()}) }, func() { m.indexed.balancePartitions(16, 2) },
 			}
 			other := newSlideShard(t, 1, level3CommandVersion)

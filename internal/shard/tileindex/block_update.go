@@ -18,6 +18,8 @@ type BlockUpdate struct {
 	loaded map[tile.RoutingKey]*LoadedBlock
 	// hasNewBody has the last keys of the changed blocks.
 	hasNewBody map[tile.RoutingKey]bool
+	// mayRemoveBlocks means that needsBody is true for a block.
+	mayRemoveBlocks bool
 	// changesUnnamedKeys means that entries have changed that are not among the update's records.
 	changesUnnamedKeys bool
 }
@@ -35,7 +37,7 @@ func (u *Update) GetBlocks() *BlockUpdate {
 
 // Request has Update.Load read the block that ends at lastKey. RemoveBlock needs its body.
 func (b *BlockUpdate) Request(lastKey tile.RoutingKey, needsBody bool) {
-	b.needsBody[lastKey] = b.needsBody[lastKey] || needsBody
+	b.needsBody[lastKey], b.mayRemoveBlocks = b.needsBody[lastKey] || needsBody, b.mayRemoveBlocks || needsBody
 }
 
 // RequestTiles returns the records that Update.Load sets for the live tiles of block, in key order.

@@ -85,7 +85,8 @@ func (u *Update) Load(keys tile.Range, findStaged StagedSource) ([]Record, error
 // loadRecord takes all requests for one key, in log order. It reads the index only if they do not tell the record.
 func (u *Update) loadRecord(index *Reader, keys tile.Range, findStaged StagedSource, requests []recordRequest) Record {
 	key := requests[0].key
-	if requests[0].isAbsent {
+	// An earlier operation of the update can remove the key with its block, and without a request.
+	if requests[0].isAbsent && (u.blocks == nil || !u.blocks.mayRemoveBlocks) {
 		return Record{Key: key, IsInserted: true}
 	}
 	for _, request := range requests {
