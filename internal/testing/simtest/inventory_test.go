@@ -91,7 +91,7 @@ func (r *trial) readContents(machine *simcluster.Machine) machineContents {
 		chunks: map[chunkstore.ChunkID]bool{}, hasLatentDamage: r.getState(machine).hasLatentDamage,
 	}
 	for _, disk := range machine.AttachedDisks {
-		_, chunks := scanDisk(disk)
+		chunks := scanDisk(disk)
 		for _, chunk := range chunks {
 			contents.chunks[chunk.ID] = true
 		}
@@ -99,12 +99,12 @@ func (r *trial) readContents(machine *simcluster.Machine) machineContents {
 	return contents
 }
 
-// scanDisk returns zero values for a capacity disk without a file or a label.
-func scanDisk(disk *device.MemoryDisk) (label chunkstore.Label, chunks []chunkstore.FoundChunk) {
+// scanDisk returns nil for a capacity disk without a file or a label.
+func scanDisk(disk *device.MemoryDisk) (chunks []chunkstore.FoundChunk) {
 	if file, err := disk.Clone().Attach(instantScheduler{}).Open(simcluster.CapacityFileName); err == nil {
-		label, chunks, _ = chunkstore.ListChunks(file)
+		_, chunks, _ = chunkstore.ListChunks(file)
 	}
-	return label, chunks
+	return chunks
 }
 
 // loadNewestState returns the state of the replica of group that has applied the most entries.

@@ -20,7 +20,7 @@ import (
 func (s *indexedSlide) destroySegments(isSelected func(chunkstore.SegmentID) bool) (destroyed []chunkstore.SegmentID) {
 	s.killAll()
 	for _, machine := range s.Machines {
-		_, chunks := scanDisk(machine.CapacityDisks[0])
+		chunks := scanDisk(machine.CapacityDisks[0])
 		for _, chunk := range chunks {
 			if id := chunk.ID.Segment; isSelected(id) {
 				machine.CapacityDisks[0].CorruptBytes(simcluster.CapacityFileName, chunk.Offset+chunkstore.HeaderSize, int64(chunk.Length))
@@ -44,7 +44,7 @@ func (s *indexedSlide) listUnreadable() (keys []string) {
 func (s *indexedSlide) waitUntilFreed(segments []chunkstore.SegmentID) {
 	s.waitUntil(func() error {
 		for _, machine := range s.Machines {
-			_, chunks := scanDisk(machine.CapacityDisks[0])
+			chunks := scanDisk(machine.CapacityDisks[0])
 			if slices.ContainsFunc(chunks, func(chunk chunkstore.FoundChunk) bool { return slices.Contains(segments, chunk.ID.Segment) }) {
 				return errors.New("a destroyed segment is not freed")
 			}
@@ -83,11 +83,12 @@ func TestTilesThatLoseTheirPageAndTheirSegmentAreListedAsUnreadable(t *testing.T
 		var failedKeys []string
 		var intactInfos []client.Info
 		for index, result := range s.client.GetBatch(background, simcluster.Bucket, s.keys) {
-			if errors.Is(result.Err, client.ErrNotFound) {
+			switch {
+			case errors.Is(result.Err, client.ErrNotFound):
 				s.Fatalf("%s is not found", s.keys[index])
-			} else if result.Err != nil {
+			case result.Err != nil:
 				failedKeys = append(failedKeys, s.keys[index])
-			} else {
+			default:
 				intactInfos = append(intactInfos, s.infos[index])
 			}
 		}
