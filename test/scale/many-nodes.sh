@@ -2,7 +2,7 @@
 # Runs many throttled node processes on one Linux machine. See docs/scale.md.
 #
 # Usage: many-nodes.sh BINARY CLUSTER_SIZE PHASE...
-# Phases: idle, peak, faults, turnover, listing, outage, growth.
+# Phases: idle, peak, faults, turnover, listing, outage, growth, feed. The last needs the Python package.
 # BASE_PORT, SHARD_COUNT, MODE, RATE, DURATION and SIZE override defaults.
 set -euo pipefail
 binary=$1 cluster_size=$2
@@ -27,6 +27,8 @@ run_idle() {
   awk -v duration=$(($(date +%s%N) - start_time)) -v cpu=$(($(sum_cpu_time) - start_cpu)) 'BEGIN {printf "idle: %.2f cores, ", cpu / duration}'
   list_pids | while read -r pid; do cat /proc/"$pid"/status; done | awk '/^RssAnon/ {sum += $2; count++} END {printf "%.0f MiB for each node\n", sum / count / 1024}'
 }
+
+run_feed() { python3 "$(dirname "$0")/../measure/change_feed.py" "$directory"; }
 
 run_peak() {
   run_bench peak --rate "${RATE:-30000}" --duration 24s --size 768MiB --slide-tiles 2000 --scanners 64 --scans 64 --viewers 256 \

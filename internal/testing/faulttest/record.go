@@ -5,6 +5,7 @@
 //
 //	operations.jsonl  one history.Operation on each line
 //	faults.jsonl      one history.Fault on each line; an external injector may write it
+//	feed.jsonl        one history.FeedPage on each line
 //	result.json       the start time, the final status, and the failures that no request shows
 package faulttest
 
@@ -27,6 +28,7 @@ const (
 	recordVersion      = 1
 	operationsFileName = "operations.jsonl"
 	faultsFileName     = "faults.jsonl"
+	feedFileName       = "feed.jsonl"
 	resultFileName     = "result.json"
 )
 
@@ -91,9 +93,10 @@ func (r *recorder) addFailure(failure error) {
 }
 
 // finish completes the record. All callers must have stopped.
-func (r *recorder) finish(finalStatus *status.Status) error {
+func (r *recorder) finish(finalStatus *status.Status, feedPages []history.FeedPage) error {
 	return errors.Join(r.writer.Flush(), r.file.Close(),
 		writeLines(filepath.Join(r.directory, faultsFileName), r.faults),
+		writeLines(filepath.Join(r.directory, feedFileName), feedPages),
 		writeLines(filepath.Join(r.directory, resultFileName), []result{{recordVersion, r.startedAt, r.failures, finalStatus}}))
 }
 

@@ -1,8 +1,10 @@
 package faulttest
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -59,12 +61,18 @@ func CheckRecord(directory string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	feedPages, err := readLines[history.FeedPage](filepath.Join(directory, feedFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A record of version 2.1 has no feed.
+		return nil, err
+	}
 
 	report := &Report{
 		Violations: results[0].Failures, finalStatus: results[0].FinalStatus,
 		outcomeCounts: map[history.Outcome]int{}, summariesByName: map[string]*faultSummary{},
 	}
-	for _, violation := range append(history.Check(operations), history.CheckFinalState(operations, report.finalStatus.LiveBytes)...) {
+	for _, violation := range slices.Concat(
+		history.Check(operations), history.CheckFinalState(operations, report.finalStatus.LiveBytes), history.CheckFeed(operations, feedPages),
+	) {
 		report.Violations = append(report.Violations, violation.String())
 	}
 	for _, operation := range operations {

@@ -14,6 +14,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/testing/faulttest/history"
+	"stripeseal/internal/testing/feedrecord"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -52,6 +53,8 @@ type session struct {
 	client   *client.Client
 	endpoint *rpc.Endpoint
 	recorder *recorder
+	// feed is used by one caller of the workload, and then by finish.
+	feed feedrecord.Reader
 }
 
 func openSession(ctx context.Context, target Target, options Options) (s *session, err error) {
@@ -142,7 +145,8 @@ func (s *session) finish() (*Report, error) {
 	if err := s.newCaller(0).readEverything(); err != nil {
 		s.recorder.addFailure(err)
 	}
-	if err := s.recorder.finish(s.getStatus(ctx)); err != nil {
+	s.readFeedToEnd()
+	if err := s.recorder.finish(s.getStatus(ctx), s.feed.Pages); err != nil {
 		return nil, err
 	}
 	return CheckRecord(s.recorder.directory)

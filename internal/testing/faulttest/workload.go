@@ -71,6 +71,7 @@ func (s *session) startWorkload() (stop func()) {
 		})
 	}
 	startCallers(2, archiveRequestInterval, func(c *caller, _ int) func() { return c.runArchiveStep })
+	startCallers(1, feedRequestInterval, func(c *caller, _ int) func() { return c.runFeedStep })
 	return func() {
 		cancel()
 		group.Wait()
@@ -250,6 +251,7 @@ func (w *slideWriter) createSlide() {
 	created := newSlide(name, minSlideTileCount+w.random.IntN(maxSlideTileCount-minSlideTileCount))
 	w.slides = append(w.slides, created)
 	w.putBatch(w.generateTiles(created.keys), w.random.IntN(2) == 0)
+	w.putTile(w.generateTile(created.prefix + "_SUCCESS"))
 }
 
 func (w *slideWriter) expireSlide() {
