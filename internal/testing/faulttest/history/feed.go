@@ -68,17 +68,19 @@ type feedChecker struct {
 	// writes has those of each key that may have had an effect, in the order of their calls. keys is sorted.
 	writes map[string][]*Operation
 	keys   []string
+	// readValues has the contents that a get or a head has returned.
+	readValues map[Value]bool
 	// These are indexes of pages.
 	syncedPages, firstPages []int
 }
 
 // CheckFeed returns the violations in the consecutive pages of one reader.
 func CheckFeed(operations []Operation, pages []FeedPage) (violations []Violation) {
-	checker := &feedChecker{pages: pages, deliveries: map[string][]delivery{}, writes: map[string][]*Operation{}}
+	checker := &feedChecker{pages: pages, deliveries: map[string][]delivery{}, writes: map[string][]*Operation{}, readValues: map[Value]bool{}}
 	checker.indexPages()
 	checker.indexWrites(operations)
 	for _, key := range checker.keys {
-		for _, write := range selectCertainChanges(checker.writes[key]) {
+		for _, write := range checker.selectCertainChanges(checker.writes[key]) {
 			if !checker.isDelivered(key, write) {
 				violations = append(violations, Violation{MissedChange, key, fmt.Sprintf("the feed lacks %v", write)})
 			}
@@ -111,6 +113,8 @@ func (c *feedChecker) indexWrites(operations []Operation) {
 	for index, operation := range operations {
 		if (operation.Kind == Put || operation.Kind == Delete) && !isRejected(&operation) {
 			c.writes[operation.Key] = append(c.writes[operation.Key], &operations[index])
+		} else if (operation.Kind == Get || operation.Kind == Head) && operation.Outcome == OK {
+			c.readValues[operation.Value] = true
 		}
 	}
 	c.keys = slices.Sorted(maps.Keys(c.writes))
@@ -127,12 +131,20 @@ func (c *feedChecker) indexWrites(operations []Operation) {
 }
 
 // selectCertainChanges returns the writes of one key during which it has changed: the acknowledged puts, and the
-// acknowledged deletes that began while it existed.
-func selectCertainChanges(writes []*Operation) (changes []*Operation) {
-	var lastDeleteReturn time.Duration
+// acknowledged deletes that began while it existed. A put that no read has seen may count as applied just before a
+// concurrent delete. If the key was absent, neither then changes anything.
+func (c *feedChecker) selectCertainChanges(writes []*Operation) (changes []*Operation) {
+	lastDeleteReturn, lastKeyDeleteReturn := time.Duration(0), time.Duration(-1)
 	var existingPut *Operation
-	for _, write := range writes {
-		if write.Outcome == OK && (write.Kind == Put || existingPut != nil && existingPut.Return < write.Call) {
+	for index, write := range writes {
+		isCertain := existingPut != nil && existingPut.Return < write.Call
+		switch write.Kind {
+		case Put:
+			isCertain = c.readValues[write.Value] || lastKeyDeleteReturn < write.Call && !hasDeleteCalledBy(writes[index:], write.Return)
+		case Delete:
+			lastKeyDeleteReturn = max(lastKeyDeleteReturn, write.Return)
+		}
+		if write.Outcome == OK && isCertain {
 			changes = append(changes, write)
 		}
 		if write.Kind != Put {
@@ -142,6 +154,12 @@ func selectCertainChanges(writes []*Operation) (changes []*Operation) {
 		}
 	}
 	return changes
+}
+
+// hasDeleteCalledBy takes writes in the order of their calls.
+func hasDeleteCalledBy(writes []*Operation, end time.Duration) bool {
+	count := sort.Search(len(writes), func(index int) bool { return writes[index].Call > end })
+	return slices.ContainsFunc(writes[:count], func(write *Operation) bool { return write.Kind == Delete })
 }
 
 // isDelivered is also true if no synced page follows write, or if the reader has started again after its call.

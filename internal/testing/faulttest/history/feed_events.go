@@ -22,8 +22,8 @@ type slideEvidence struct {
 	markerEnd, writeEnd time.Duration
 }
 
-// addKey takes the writes of one key that were called before the end of page.
-func (e *slideEvidence) addKey(writes []*Operation, isMarker bool, page *FeedPage) {
+// addKey takes the writes of one key that were called before the end of page, and their certain changes.
+func (e *slideEvidence) addKey(writes, changes []*Operation, isMarker bool, page *FeedPage) {
 	// Each has the value of the deletes, and then that of the puts.
 	var acknowledgedCalls, returns [2]time.Duration
 	for _, write := range writes {
@@ -43,7 +43,7 @@ func (e *slideEvidence) addKey(writes []*Operation, isMarker bool, page *FeedPag
 		}
 	}
 	e.hasTiles, e.mayHaveTiles = e.hasTiles || acknowledgedCalls[1] > returns[0], e.mayHaveTiles || returns[1] > 0 && acknowledgedCalls[0] <= returns[1]
-	for _, change := range selectCertainChanges(writes) {
+	for _, change := range changes {
 		if change.Return < page.Call && (!isMarker || change.Kind != Put) {
 			e.changeCall = max(e.changeCall, change.Call)
 		}
@@ -63,7 +63,7 @@ func (c *feedChecker) collectEvidence(page *FeedPage) map[string]*slideEvidence 
 				if evidence[directory] == nil {
 					evidence[directory] = &slideEvidence{}
 				}
-				evidence[directory].addKey(writes, directory != "" && key == directory+completionMarker, page)
+				evidence[directory].addKey(writes, c.selectCertainChanges(writes), directory != "" && key == directory+completionMarker, page)
 			}
 		}
 	}
