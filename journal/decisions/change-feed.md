@@ -16,11 +16,41 @@ They were compared by reasoning. Only the last was built.
 
 Comparing times to complete a slide across shards fails with clock skew. Each part instead stores its own last position at the marker.
 
+## What it costs
+
+docs/change-feed.md has the delays. These compare 88382289 with the commit before the feed, by `wear.sh` on tmpfs, alternately, at a load average of 45 to 270.
+The byte counts are the nodes' counters. The CPU differences were within the noise; `perf` puts the feed's own functions below 0.5% of a node.
+
+| Load | Index bytes written for each logical byte, before | After |
+|---|---|---|
+| Single puts of 1 KB at the peak share, 6 nodes, 150 s, one run each, side by side | 1.02 | 1.20, which is 0.03x at 6 KB |
+| The same at 6 KB, 8 nodes, 20 s | 0.03, 0.03 | 0.16, 0.09. Probably one more flush in the short window. |
+| The same with `uuid` keys | 0.21, 0.23 | 0.22, 0.22, and 0.05 more in the journal |
+| Batches of 1 KB tiles at 25,000 a second, 5 nodes: `deepzoom` | 0.38, 0.45 | 0.49, 0.49 |
+| `uuid` | 1.51, 1.61 | 2.34, 2.37 |
+| `single-frame` | 2.75, 2.80 | 4.95, 4.92 |
+
+The feed writes nothing to the capacity disks, and checkpoints omit it. W1 was not measured again on 24 nodes.
+
+## What failed
+
+- Publishing and releasing each 32 KiB of the outbox at once, so that it dies in the memtable. At 20,000 puts of 1 KB a second it saved 0.35 to 0.5 index bytes for each byte
+  with `uuid` and `single-frame` keys, and nothing with `deepzoom`. That is 0.07x at 6 KB, only far above the peak share, for more commits in the first shard. Not kept.
+- Three tests failed with the first version, and none because of the feed. It had redrawn their schedules:
+  [child jobs](../bugs/cluster/child-runs-jobs-before-import.md), [replays](../bugs/checkpoints/replay-dates-changes-by-batch.md), [flapping nodes](../bugs/cluster/scan-decodes-around-flapping-nodes.md).
+- The checker expected an event for every acknowledged put. A put that a concurrent delete of the absent key supersedes is in no log and changes nothing. It is now exempt, unless a read has seen it.
+
+## Completion checks in Python
+
+A reader lists the present slides before and after its read, and compares their events and times. Reading the log instead would need `sync`, a request to every shard, for each read.
+The log can also have a stale `changed` after the listing's `completed`, so `present` ends before it. A change and a new completion within the millisecond of the earlier one would pass.
+
 ## Open
 
-- Nothing is measured: not U2, 100 readers on 300 nodes, or the outbox's cost in CPU, SSD bytes (W5, W6) and index size (S4).
-- The fault harness does not call `history.CheckFeed` yet (`feedrecord` is made for it), and the example with libvips and OME-Zarr is missing.
-- No test covers the refusal after a forced recovery or of another bucket, partitions, the filtering by prefix and scope, the 7-day expiry, or the golden bytes of the records.
-- A flat directory is in one partition. Deleting an indexed block of a part without partitions, or purging a key, can report its whole directory.
+- At the whole peak of 180,000 puts a second, `uuid` keys would send 9 MB/s to the first shard and fill the log in two minutes, and `single-frame` 29 MB/s in 37 s. That is computed, not run.
+  Several logs, or ranges that widen under pressure, would fix it. Outboxes have no limit while the first shard lags or is down.
+- Shards publish even if nobody has ever read the feed. `Extent.IsOpen` in the cluster map would let them skip that.
+- A purge reads the whole log, and rewrites its files.
+- Deleting an indexed block of a part without partitions, or purging a key, can report its whole directory.
 - The migration to slide records does not recognize an existing `slides/0017/_SUCCESS`.
-- A purge reads the whole log.
+- No test covers `changes --follow` as a process, or the feed through a proxy.
