@@ -1,11 +1,15 @@
 package main
 
 import (
+	"bufio"
+	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
@@ -31,6 +35,16 @@ func TestChangesContinueFromACursorFile(t *testing.T) {
 	if !strings.HasPrefix(output, `{"slide":"s_files/","event":"completed","time":"`) {
 		t.Errorf("the output is %q, expected the completion of s_files/", output)
 	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	follower := exec.CommandContext(ctx, clustertest.GetExecutable(t), append(command, "--follow", "--event", "deleted")...)
+	lines, err := follower.StdoutPipe()
+	requireNoError(t, errors.Join(err, follower.Start()))
+	requireSuccess(t, "delete", "--dir", directory, "--bucket", "slides", "--prefix", "s_files/")
+	line, err := bufio.NewReader(lines).ReadString('\n')
+	requireNoError(t, errors.Join(err, follower.Process.Signal(os.Interrupt), follower.Wait()))
+	requireSubstring(t, line, "deleted    s_files/\n")
 
 	requireNoError(t, os.WriteFile(cursorFile, []byte("damaged"), 0o600))
 	requireFailure(t, `cursor "damaged" is not one that the change feed has returned`, command...)

@@ -53,4 +53,4 @@ The log can also have a stale `changed` after the listing's `completed`, so `pre
 - A purge reads the whole log, and rewrites its files.
 - Deleting an indexed block of a part without partitions, or purging a key, can report its whole directory.
 - The migration to slide records does not recognize an existing `slides/0017/_SUCCESS`.
-- No test covers `changes --follow` as a process, or the feed through a proxy.
+- No test reads the feed through a proxy.
