@@ -114,25 +114,3 @@ func TestRandomFullClusters(t *testing.T) {
 		})
 	})
 }
-
-// Shards that share segments each rewrite their parts into small stripes, which must not add up to a larger total.
-func TestPurgeOfSharedSegmentsFitsAFullCluster(t *testing.T) {
-	t.Parallel()
-	runSeeds(t, 1, 1, func(t *testing.T, seed uint64) {
-		options := simcluster.Options{
-			Seed: seed, NodeCount: 5, ShardCount: 1, CapacitySize: 6 << 20,
-			Settings:  clustermap.Settings{ChunkSize: 32 << 10, ReclaimTime: 20 * time.Second},
-			Configure: func(config *node.Config) { config.SplitTileCount = 2000 },
-		}
-		runTrial(t, options, func(r *trial) {
-			r.fillWithRecords([]recordShape{{tileSize: 1500, nameLength: 900}}, int64(options.NodeCount)*options.CapacitySize)
-			if shardCount := len(r.findNewestMap().Shards); shardCount < 3 {
-				r.Fatalf("the cluster has %d shards, expected at least 3", shardCount)
-			}
-			r.Require(r.observer.deleteTiles(background, r.chooseKeys("", 0.06)...))
-			r.verifyPurge()
-			r.readAll()
-			r.checkHistory()
-		})
-	})
-}

@@ -7,7 +7,6 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/node"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -35,9 +34,10 @@ func TestPurgeOfSharedSegmentsInAFullClusterCompletes(t *testing.T) {
 	runSeeds(t, 1, 2, func(t *testing.T, seed uint64) { checkPurgeOfSharedSegments(t, seed, 4, 0.08) })
 }
 
-func TestKnownBugPaddingOfSharedSegmentsFailsThePurgeOfAFullCluster(t *testing.T) {
+// With small chunks, the stripes of the shards' parts must not add up to more than the purge frees.
+func TestPurgeMergesThePartsOfSharedSegments(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "purge shard", func(t *testing.T) { checkPurgeOfSharedSegments(t, 1, 1, 0.02) })
+	runSeeds(t, 1, 1, func(t *testing.T, seed uint64) { checkPurgeOfSharedSegments(t, seed, 1, 0.05) })
 }
 
 // checkPurgeOfSharedSegments multiplies the sizes of disks, chunks and tiles by scale.

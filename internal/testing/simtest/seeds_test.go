@@ -54,7 +54,8 @@ var expectedEvents = []string{
 func TestMain(m *testing.M) {
 	const memoryLimitPerCore = 768 << 20
 	debug.SetGCPercent(400)
-	debug.SetMemoryLimit(int64(max(runtime.GOMAXPROCS(0), 8)) * memoryLimitPerCore)
+	// A negative argument reads the limit, which GOMEMLIMIT may have set lower.
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(max(runtime.GOMAXPROCS(0), 8))*memoryLimitPerCore))
 	os.Exit(m.Run())
 }
 
