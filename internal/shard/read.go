@@ -178,13 +178,19 @@ func (c *readCall) admit() error {
 	}
 	c.account = c.sender.getReadAccount(request.Origin)
 	c.unfinishedCount.Add(1)
-	starter := term.Replica.NotifyConfirmation(term.Number, c)
-	if c.mayBlock {
-		starter.Start()
-	} else {
-		c.starter = starter
+	switch service := c.leader.service; {
+	case request.Origin.MayWait:
+		service.alignedReads.add(service.Scheduler, c)
+	case c.mayBlock:
+		c.requestConfirmation().Start()
+	default:
+		c.starter = c.requestConfirmation()
 	}
 	return nil
+}
+
+func (c *readCall) requestConfirmation() rpc.Starter {
+	return c.leader.term.Replica.NotifyConfirmation(c.leader.term.Number, c)
 }
 
 // SetResult implements replication.ConfirmationListener.
