@@ -65,19 +65,19 @@ func (c *Client) Head(ctx context.Context, bucket, key string) (Info, error) {
 // calls handler once. handler must not block, because it usually runs in the goroutine that reads a
 // connection. The result is valid only until it returns.
 func (c *Client) StartGet(bucket, key string, handler func(*Result)) {
-	c.StartReadFor(protocol.ReadOrigin{}, bucket, key, false, handler)
+	c.StartReadFor("", bucket, key, false, handler)
 }
 
 // StartReadFor is StartGet, or the same for Head if isInfoOnly, on behalf of a gateway's caller, whose
-// credential is charged. The cluster ignores origin.AccessKey unless the Client is embedded in a node.
-func (c *Client) StartReadFor(origin protocol.ReadOrigin, bucket, key string, isInfoOnly bool, handler func(*Result)) {
+// credential accessKey is charged. The cluster ignores accessKey unless the Client is embedded in a node.
+func (c *Client) StartReadFor(accessKey, bucket, key string, isInfoOnly bool, handler func(*Result)) {
 	single := &struct {
 		shardRead
 		keys    [1]string
 		entries [1]batchEntry
 		results [1]Result
 	}{keys: [1]string{key}}
-	single.batch = newSingleRequest(origin, bucket, single.keys[:], isInfoOnly)
+	single.batch = newSingleRequest(protocol.ReadOrigin{AccessKey: accessKey}, bucket, single.keys[:], isInfoOnly)
 	readInTask := func() { handler(&c.readBatch(context.Background(), single.batch)[0]) }
 	clusterMap := c.maps.GetMap()
 	single.pending = appendReadEntries(single.entries[:0], &single.batch, single.results[:])

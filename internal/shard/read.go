@@ -178,19 +178,13 @@ func (c *readCall) admit() error {
 	}
 	c.account = c.sender.getReadAccount(request.Origin)
 	c.unfinishedCount.Add(1)
-	switch service := c.leader.service; {
-	case request.Origin.MayWait:
-		service.alignedReads.add(service.Scheduler, c)
-	case c.mayBlock:
-		c.requestConfirmation().Start()
-	default:
-		c.starter = c.requestConfirmation()
+	starter := term.Replica.NotifyConfirmation(term.Number, c)
+	if c.mayBlock {
+		starter.Start()
+	} else {
+		c.starter = starter
 	}
 	return nil
-}
-
-func (c *readCall) requestConfirmation() rpc.Starter {
-	return c.leader.term.Replica.NotifyConfirmation(c.leader.term.Number, c)
 }
 
 // SetResult implements replication.ConfirmationListener.

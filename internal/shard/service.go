@@ -102,7 +102,6 @@ type Service struct {
 	scanMemory            *sched.Semaphore
 	writes                activityMeter
 	readRates             *ratelimit.Limiter
-	alignedReads          alignedReads
 	removedUploads        removedUploads
 	emptied               emptiedDirectories
 	mapChanged            sched.Signal

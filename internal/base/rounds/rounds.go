@@ -64,11 +64,9 @@ func (d *Detector) AddRequest(now time.Duration) (mayWait bool) {
 	if gap >= idleTime {
 		return true
 	}
-	d.hitPhases |= 1 << getPhase(now)
+	d.hitPhases |= 1 << (now % Period / (Period / phaseCount))
 	return d.isAligned
 }
-
-func getPhase(now time.Duration) int { return int(now % Period / (Period / phaseCount)) }
 
 func (d *Detector) finishPeriod(now time.Duration) {
 	if d.hitPhases == 0 {

@@ -12,7 +12,6 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/transport/protocol"
 )
 
 const fakeMaxTileSize = 1 << 20
@@ -121,7 +120,7 @@ func (f *fakeStore) Get(_ context.Context, bucket, key string) ([]byte, client.I
 	return stored.Data, stored.Info, err
 }
 
-func (f *fakeStore) StartReadFor(_ protocol.ReadOrigin, bucket, key string, isInfoOnly bool, handler func(*client.Result)) {
+func (f *fakeStore) StartReadFor(_, bucket, key string, isInfoOnly bool, handler func(*client.Result)) {
 	f.startedGetCount.Add(1)
 	go func() {
 		var result client.Result

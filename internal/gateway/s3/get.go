@@ -11,7 +11,6 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
-	"stripeseal/internal/transport/protocol"
 )
 
 // No goroutine waits for the tile of a GetObject or a HeadObject. The handler starts the read and returns,
@@ -59,15 +58,13 @@ func (c *connection) startRead(exchange *fasthttp.RequestCtx) {
 	c.unsent.Add(1)
 	c.waitCount.Add(-1) // This cancels the count of Read or waitForDeferred until endResponse.
 	c.socket.stopBlocking()
-	mayWait := r.server.readDetectors[c.socket.clientHash].AddRequest(r.parsedAt)
-	c.requestTile(r.Method == http.MethodHead || r.getReadConditions().isRevalidation(), mayWait)
+	c.requestTile(r.Method == http.MethodHead || r.getReadConditions().isRevalidation())
 }
 
-func (c *connection) requestTile(isInfoOnly, mayWait bool) {
+func (c *connection) requestTile(isInfoOnly bool) {
 	r := &c.request
 	c.isInfoOnly, c.readStartedAt = isInfoOnly, c.enterLimiter(&r.server.reads)
-	origin := protocol.ReadOrigin{AccessKey: c.readOrigin.AccessKey, MayWait: mayWait}
-	r.server.store.StartReadFor(origin, r.bucket, r.key, isInfoOnly, c.handleResult)
+	r.server.store.StartReadFor(c.readOrigin.AccessKey, r.bucket, r.key, isInfoOnly, c.handleResult)
 }
 
 // finishRead never blocks.
@@ -80,7 +77,7 @@ func (c *connection) finishRead(result *client.Result) {
 	case result.Err != nil:
 		c.sendResponse(func(*request) error { return result.Err })
 	case c.isInfoOnly && r.Method == http.MethodGet && r.getReadConditions().evaluate(&result.Info) == http.StatusOK:
-		c.requestTile(false, false)
+		c.requestTile(false)
 	default:
 		c.sendResponse(func(r *request) error { return r.setTileResponse(result.Data, &result.Info) })
 	}

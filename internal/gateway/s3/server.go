@@ -27,11 +27,9 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/admission"
-	"stripeseal/internal/base/rounds"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/audit"
-	"stripeseal/internal/transport/protocol"
 )
 
 // ExtraPathPrefix is the path prefix of Config.ExtraHandler. It is not a valid bucket name.
@@ -53,7 +51,7 @@ type Store interface {
 	Put(ctx context.Context, bucket string, tile client.Tile) (client.Info, error)
 	Upload(ctx context.Context, bucket string, tiles []client.Tile) []client.Result
 	Get(ctx context.Context, bucket, key string) ([]byte, client.Info, error)
-	StartReadFor(origin protocol.ReadOrigin, bucket, key string, isInfoOnly bool, handler func(*client.Result))
+	StartReadFor(accessKey, bucket, key string, isInfoOnly bool, handler func(*client.Result))
 	Head(ctx context.Context, bucket, key string) (client.Info, error)
 	GetBatch(ctx context.Context, bucket string, keys []string) []client.Result
 	HeadBatch(ctx context.Context, bucket string, keys []string) []client.Result
@@ -125,9 +123,7 @@ type Server struct {
 	connections    resourcePool
 	admissionQueue admissionQueue
 	puts, reads    admission.Limiter
-	// readDetectors is indexed by callerSocket.clientHash.
-	readDetectors [1 << 8]rounds.StreamDetector
-	credentials   credentialSource
+	credentials    credentialSource
 	// corsCache maps a bucket name to its *corsConfiguration.
 	corsCache sync.Map
 	// openConnections has each *connection as a key, until its last request has been recorded.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/transport/protocol"
 )
 
 // delayedReadStore passes the handler of each read to its test.
@@ -15,7 +14,7 @@ type delayedReadStore struct {
 	handlers chan func(*client.Result)
 }
 
-func (s delayedReadStore) StartReadFor(_ protocol.ReadOrigin, _, _ string, _ bool, handler func(*client.Result)) {
+func (s delayedReadStore) StartReadFor(_, _, _ string, _ bool, handler func(*client.Result)) {
 	s.handlers <- handler
 }
 

@@ -16,7 +16,6 @@ import (
 	"stripeseal/internal/testing/faulttest/history"
 	"stripeseal/internal/testing/sim"
 	"stripeseal/internal/testing/simcluster"
-	"stripeseal/internal/transport/protocol"
 )
 
 // caller makes client calls and records them. Each method returns the first error of its call.
@@ -24,8 +23,6 @@ type caller struct {
 	*trial
 	process *sim.Process
 	client  *client.Client
-	// mayReadsWait is protocol.ReadOrigin.MayWait of its single gets.
-	mayReadsWait bool
 }
 
 func (r *trial) newCaller(address string) *caller {
@@ -189,7 +186,7 @@ func (c *caller) readTiles(ctx context.Context, keys []string) (api string, resu
 		return "GetBatch", c.client.GetBatch(ctx, simcluster.Bucket, keys)
 	}
 	var done sched.Event
-	c.client.StartReadFor(protocol.ReadOrigin{MayWait: c.mayReadsWait}, simcluster.Bucket, keys[0], false, func(result *client.Result) {
+	c.client.StartGet(simcluster.Bucket, keys[0], func(result *client.Result) {
 		results = []client.Result{{Data: bytes.Clone(result.Data), Err: result.Err}}
 		done.Set()
 	})

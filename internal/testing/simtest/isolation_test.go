@@ -15,7 +15,6 @@ import (
 	"stripeseal/internal/node"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/testing/simcluster"
-	"stripeseal/internal/transport/protocol"
 )
 
 const (
@@ -169,7 +168,7 @@ func (g *gridCluster) measureViewports(duration time.Duration) time.Duration {
 func (g *gridCluster) readThroughGateway(key string) {
 	g.Sleep(time.Duration(g.World.Rand.Int64N(int64(3 * time.Millisecond))))
 	var done sched.Event
-	g.Machines[g.World.Rand.IntN(gridNodeCount-1)].Node.Client.StartReadFor(protocol.ReadOrigin{AccessKey: simcluster.AccessKey}, simcluster.Bucket, key, false, func(result *client.Result) {
+	g.Machines[g.World.Rand.IntN(gridNodeCount-1)].Node.Client.StartReadFor(simcluster.AccessKey, simcluster.Bucket, key, false, func(result *client.Result) {
 		if result.Err != nil || !bytes.Equal(result.Data, getGridContent(key)) {
 			g.T.Errorf("%s has wrong content, or error %v", key, result.Err)
 		}

@@ -46,7 +46,6 @@ func (r *trial) startWorkload() *workload {
 	}
 	for index := range 4 {
 		added := r.newCaller(fmt.Sprintf("caller-%d:1", index+1))
-		added.mayReadsWait = index%2 == 1
 		w.callers = append(w.callers, added)
 		w.startLoop(added, 600*time.Millisecond, w.callHotKey)
 	}

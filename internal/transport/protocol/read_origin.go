@@ -11,7 +11,6 @@ const (
 
 	originFlagBulk      = 1
 	originFlagRefusable = 2
-	originFlagMayWait   = 4
 )
 
 // ReadOrigin says for whom a read is, so that the leader can queue it fairly. It follows the keys of
@@ -23,8 +22,6 @@ type ReadOrigin struct {
 	IsBulk bool
 	// IsRefusable asks for StatusRateLimited beyond the credential's rate, in place of StatusOverloaded.
 	IsRefusable bool
-	// MayWait lets the leader confirm the read with its next aligned round. Earlier releases ignore it.
-	MayWait bool
 }
 
 // Append appends the encoding of the origin.
@@ -35,9 +32,6 @@ func (o ReadOrigin) Append(buffer []byte) []byte {
 	}
 	if o.IsRefusable {
 		flags |= originFlagRefusable
-	}
-	if o.MayWait {
-		flags |= originFlagMayWait
 	}
 	return wire.AppendBytes(append(buffer, readOriginVersion, flags), o.AccessKey)
 }
@@ -51,10 +45,7 @@ func DecodeReadOrigin(reader *wire.Reader) ReadOrigin {
 		reader.Fail()
 	}
 	flags := reader.Byte()
-	return ReadOrigin{
-		AccessKey: reader.Text(),
-		IsBulk:    flags&originFlagBulk != 0, IsRefusable: flags&originFlagRefusable != 0, MayWait: flags&originFlagMayWait != 0,
-	}
+	return ReadOrigin{AccessKey: reader.Text(), IsBulk: flags&originFlagBulk != 0, IsRefusable: flags&originFlagRefusable != 0}
 }
 
 type readOriginKey struct{}
