@@ -138,9 +138,23 @@ for timeouts of 3 s and 1 s. The machine was shared, so the capacity varied by h
 The first requests to finish after a pause hid the stall from those that were still in the kernel, hence the last row.
 Reads count as slow only while the [latency probes](slow-nodes.md) queue too. Otherwise an overload of the disks by one job would refuse viewers at the gateway.
 
-**Open.** By the script's rule, the four runs took 15, 10, 10 and 18 s, so the target of 10 s is missed. With a `net/http` caller on a busier machine, 42% of the puts
-succeeded from 5 to 15 s after the pause, and 96% in the next 10 s. Three attempts offer 1.8 times the capacity, so what remains is probably the cost of a refusal and of a new connection, which was not lowered.
-The same cost keeps S3 below 90% of its capacity at twice the load; that was not measured again.
+By the script's rule, those four runs took 15, 10, 10 and 18 s. We blamed the cost of refusals and of new connections.
+
+## The backlog in the kernel
+
+A profile of a storm showed otherwise: of 17,600 failed calls only 2,700 were refusals. The gateways served requests whose callers had left or were about to. Those waited in the accept queue and
+in socket buffers, where the limiter does not see them. A put of a closed connection fails at once, so 256 were never in flight, and the limit did not start. A put that is 100 ms old is also late, and costs about twice as much.
+
+`admission.Backlog` takes abandoned requests as the evidence, because a closed loop of callers with long timeouts has a long queue too. After 32 in a second it refuses what has waited for 80 ms, by the kernel's time of receipt, and closes
+abandoned connections at `accept`. The table has the seconds from the pause to the last failure, with a timeout of 1 s. Each is one run of a copy of the script with a shorter warm-up, on a machine with a load average of 110 to 160.
+
+| | Puts | Gets |
+|---|---|---|
+| Before | 15; 21 by the script | 12 by the script |
+| Old requests are refused | 7 | Not within 15 s: the backlog moved into the leaders' queues. |
+| That also starts the limits (chosen) | 4 | 5; 8 with a timeout of 3 s |
+
+The derived signing key is now shared by connections, which was 3% of that profile.
 
 `simtest/gateway_limit_test.go` runs the limiter in the simulation, behind a link of 800 puts a second. There a storm ends within 3 s of the pause, because a refusal costs nothing.
 Its first version stalled for a second in every three: the gateway was demoted as slow, and the 128 KiB probes of a slow node filled its link.

@@ -67,7 +67,14 @@ func (l *Limiter) StartRequest(now, queuedTime time.Duration) {
 		l.finishedAt.Store(int64(finishedAt))
 	}
 	isStalled := now-finishedAt > maxFailoverTime || now < time.Duration(l.backlogEnd.Load()) && count > l.stalledCount.Load()*5/4
-	if isStalled && count >= minStalledCount && !l.HasLimit() {
+	if isStalled && count >= minStalledCount {
+		l.StartLimit()
+	}
+}
+
+// StartLimit starts the least limit, unless there is one.
+func (l *Limiter) StartLimit() {
+	if !l.HasLimit() {
 		l.resetLimit(minLimit)
 	}
 }

@@ -43,15 +43,24 @@ func (l *listener) acceptSocket() (net.Conn, error) {
 }
 
 func (l *listener) Accept() (net.Conn, error) {
-	accepted, err := l.acceptSocket()
-	if err != nil {
-		return nil, err
+	for {
+		accepted, err := l.acceptSocket()
+		if err != nil {
+			return nil, err
+		}
+		socket, err := rawsocket.NewConn(accepted.(*net.TCPConn))
+		if err != nil {
+			_ = accepted.Close()
+			return nil, err
+		}
+		if !l.server.isAbandoned(socket) {
+			return l.newConnection(socket), nil
+		}
+		_ = socket.Close()
 	}
-	socket, err := rawsocket.NewConn(accepted.(*net.TCPConn))
-	if err != nil {
-		_ = accepted.Close()
-		return nil, err
-	}
+}
+
+func (l *listener) newConnection(socket *rawsocket.Conn) *connection {
 	result := &connection{}
 	result.Conn, result.socket.Conn = &result.socket, socket
 	if l.server.config.TLS != nil {
@@ -62,9 +71,9 @@ func (l *listener) Accept() (net.Conn, error) {
 	result.request = request{server: l.server, connection: result}
 	result.handleResult = result.finishRead
 	l.server.openConnections.Store(result, nil)
-	result.source = getSourceNetwork(accepted.RemoteAddr())
+	result.source = getSourceNetwork(socket.RemoteAddr())
 	result.queueEntry = l.server.admissionQueue.add(result, result.source, l.server.getConnectionLimit())
-	return result, nil
+	return result
 }
 
 // connection is the state that the sequential requests of one socket reuse.

@@ -7,6 +7,7 @@ import (
 
 	"stripeseal/internal/base/admission"
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/transport/rawsocket"
 )
 
 var errTooManyRequests = newError(http.StatusServiceUnavailable, "SlowDown", "the cluster is overloaded, and the gateway has too many requests in flight")
@@ -19,8 +20,7 @@ func (r *request) checkOverload() error {
 	} else if r.Method != http.MethodPut {
 		return nil
 	}
-	// The oldest requests of a backlog are those whose callers have left.
-	if r.key == "" || !limiter.HasLimit() || !limiter.IsFull() && r.connection.socket.getState() != socketClosed {
+	if r.key == "" || !limiter.IsFull() && r.isWorthServing(limiter) {
 		return nil
 	}
 	if size := r.exchange.Request.Header.ContentLength(); size > 0 && size <= maxDiscardedSize && !r.Headers.Has("expect") {
@@ -28,6 +28,46 @@ func (r *request) checkOverload() error {
 		r.connection.hasUnreadBody.Store(err != nil)
 	}
 	return errTooManyRequests
+}
+
+// isWorthServing reports whether the caller still waits, and is likely to until the response. It asks the kernel
+// only if there is a sign of a backlog.
+func (r *request) isWorthServing(limiter *admission.Limiter) bool {
+	backlog, socket, now := &r.server.backlog, &r.connection.socket, r.parsedAt
+	if backlog.IsShedding(now) {
+		limiter.StartLimit() // The backlog would otherwise move into the cluster.
+	} else if now-r.connection.arrival.earliest < admission.MinAbandonedTime && !limiter.HasLimit() {
+		return true
+	}
+	queuedTime, isClosed := inspectInput(socket.Conn)
+	if isClosed && queuedTime >= admission.MinAbandonedTime {
+		backlog.AddAbandoned(now)
+		return false
+	}
+	return backlog.Admit(now, queuedTime) && (!isClosed || !limiter.HasLimit())
+}
+
+// inspectInput returns the age of the last input, and whether the caller has closed the connection.
+func inspectInput(socket *rawsocket.Conn) (queuedTime time.Duration, isClosed bool) {
+	_ = socket.Control(func(descriptor uintptr) { // Fails only after Close.
+		queuedTime, isClosed = getTimeSinceReceive(int(descriptor)), getSocketState(int(descriptor)) == socketClosed
+	})
+	return queuedTime, isClosed
+}
+
+// isAbandoned reports whether the caller of a new connection has left before its TLS handshake, or while the
+// gateway sheds a backlog. Otherwise the caller may only have ended its half of the stream.
+func (s *Server) isAbandoned(socket *rawsocket.Conn) bool {
+	now := sched.Real{}.Now()
+	if !s.backlog.IsShedding(now) && s.config.TLS == nil {
+		return false
+	}
+	queuedTime, isClosed := inspectInput(socket)
+	if !isClosed || queuedTime < admission.MinAbandonedTime {
+		return false
+	}
+	s.backlog.AddAbandoned(now)
+	return true
 }
 
 // A refused body of up to maxDiscardedSize costs less to read than a new connection.

@@ -123,6 +123,7 @@ type Server struct {
 	connections    resourcePool
 	admissionQueue admissionQueue
 	puts, reads    admission.Limiter
+	backlog        admission.Backlog
 	credentials    credentialSource
 	// corsCache maps a bucket name to its *corsConfiguration.
 	corsCache sync.Map

@@ -7,13 +7,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// getSocketState runs for every put. It uses a raw system call for the reason that package rawsocket does.
-func getSocketState(descriptor int) socketState {
-	var info unix.TCPInfo
+// getTCPInfo runs for every put. It uses a raw system call for the reason that package rawsocket does. After an error,
+// which only a closed descriptor has, the result is zero.
+func getTCPInfo(descriptor int) (info unix.TCPInfo) {
 	size := uint32(unix.SizeofTCPInfo)
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-	switch {
-	case errno != 0 || info.State != unix.BPF_TCP_ESTABLISHED:
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info
+}
+
+func getSocketState(descriptor int) socketState {
+	switch info := getTCPInfo(descriptor); {
+	case info.State != unix.BPF_TCP_ESTABLISHED:
 		return socketClosed
 	case info.Unacked > 0 || info.Notsent_bytes > 0:
 		return socketUnacknowledged
@@ -27,27 +31,15 @@ const maxKernelTick = 10 * time.Millisecond
 
 // getTimeSinceSend returns at least the age of the last output, or that of a connection that has sent nothing yet.
 func getTimeSinceSend(descriptor int) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return time.Duration(info.Last_data_sent)*time.Millisecond + maxKernelTick
+	return time.Duration(getTCPInfo(descriptor).Last_data_sent)*time.Millisecond + maxKernelTick
 }
 
 // getTimeSinceReceive returns the age of the last input, to within maxKernelTick.
 func getTimeSinceReceive(descriptor int) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return time.Duration(info.Last_data_recv) * time.Millisecond
+	return time.Duration(getTCPInfo(descriptor).Last_data_recv) * time.Millisecond
 }
 
 // getDeliveredSize returns the bytes that the peer has acknowledged.
 func getDeliveredSize(descriptor int) uint64 {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return info.Bytes_acked
+	return getTCPInfo(descriptor).Bytes_acked
 }

@@ -6,10 +6,12 @@ import (
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/hex"
 	"hash"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"unicode"
 )
 
@@ -162,12 +164,29 @@ func (c *calculator) selectKey(secretKey, scope string) {
 	if c.mac != nil && c.secretKey == secretKey && c.scope == scope {
 		return
 	}
-	mac := hmac.New(sha256.New, []byte("AWS4"+secretKey))
-	for part := range strings.SplitSeq(scope, "/") {
-		mac.Write([]byte(part))
-		mac = hmac.New(sha256.New, mac.Sum(nil))
+	c.secretKey, c.scope, c.mac = secretKey, scope, hmac.New(sha256.New, deriveKey(secretKey, scope))
+}
+
+type signingKey struct {
+	secretKey, scope string
+	key              []byte
+}
+
+// lastKey saves most new connections the derivation, which is a tenth of their cost.
+var lastKey atomic.Pointer[signingKey]
+
+func deriveKey(secretKey, scope string) []byte {
+	if last := lastKey.Load(); last != nil && last.scope == scope && subtle.ConstantTimeCompare([]byte(last.secretKey), []byte(secretKey)) == 1 {
+		return last.key
 	}
-	c.secretKey, c.scope, c.mac = secretKey, scope, mac
+	key := []byte("AWS4" + secretKey)
+	for part := range strings.SplitSeq(scope, "/") {
+		mac := hmac.New(sha256.New, key)
+		mac.Write([]byte(part))
+		key = mac.Sum(nil)
+	}
+	lastKey.Store(&signingKey{secretKey, strings.Clone(scope), key})
+	return key
 }
 
 // signDigest signs the lines kind, timestamp and scope, then preamble and the hexadecimal digest.
