@@ -140,7 +140,7 @@ func (j *Set) Schedule() {
 	if j.isAwaitingImport(clusterMap) {
 		return
 	}
-	j.Sealer.updateSealThreshold(clusterMap, status.IsStagingUnderPressure)
+	j.Sealer.updateSealThreshold(clusterMap, status.IsStagingUnderPressure, status.Refusal)
 	j.Sealer.scheduleSeal()
 	j.Checkpointer.scheduleCheckpoint(clusterMap)
 	j.Reclaimer.scheduleFree(clusterMap)

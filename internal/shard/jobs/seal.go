@@ -39,6 +39,7 @@ type Sealer struct {
 	stripeCapacity  int
 	minStripeBytes  int
 	isUnderPressure bool
+	pressure        journalPressure
 	// isBacklogBlocked means pressure that no seal can relieve.
 	isBacklogBlocked bool
 	// retryBytes is the unselected size that must be exceeded after a plan has filled no stripe.
@@ -56,10 +57,11 @@ type Sealer struct {
 
 // updateSealThreshold lowers the threshold for as long as the pressure lasts, so that the shards
 // with the most staged data seal first. The caller holds the runner's lock.
-func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure bool) {
+func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure bool, refusal error) {
 	const pressureDivisor = 4
 	geometry, err := s.term.Stripes.ChooseGeometry(device.CauseSeal)
 	s.isBacklogBlocked = isUnderPressure && (err != nil || errors.Is(s.runner.getSealError(), stripe.ErrTooFewNodes))
+	s.pressure.observe(refusal, err == nil && s.runner.getSealError() == nil && s.runner.countRunning(jobSeal) == 0, s.term.Now())
 	s.updateStagingLimit(errors.Is(err, stripe.ErrTooFewNodes) && !errors.Is(err, chunkstore.ErrFull))
 	if err != nil {
 		geometry, _ = segment.ChooseGeometry(len(clusterMap.Nodes), len(clusterMap.Nodes))
@@ -70,7 +72,7 @@ func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure
 	threshold := s.window.getSize(limits, s.term.Now())
 	s.activeThreshold = s.window.getActiveSize(limits, s.term.Now())
 	if isUnderPressure && s.threshold > 0 {
-		threshold = max(s.threshold/pressureDivisor, getPressureLimits(limits).getMinBytes())
+		threshold = max(s.threshold/pressureDivisor, s.pressure.getLimits(limits).getMinBytes())
 	}
 	if threshold != s.threshold || !isSealDue(s.state.GetTotals().StagedBytes, s.state.GetTotals().StagedCount, threshold, s.stripeCapacity) {
 		s.threshold, s.retryBytes = threshold, 0
@@ -78,14 +80,6 @@ func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure
 		s.runner.clearLastError(jobSeal)
 	}
 	s.scheduleRestage(max(threshold, s.stripeCapacity))
-}
-
-// getPressureLimits returns limits whose smallest chunks have at most 64 KiB. Those do not pay for segment.ChunkSyncCost,
-// but a journal may lack the space for a larger stripe of each shard.
-func getPressureLimits(limits stripeLimits) stripeLimits {
-	const maxChunkSize = 512 << 10
-	limits.maxChunkSize = min(limits.maxChunkSize, maxChunkSize)
-	return limits
 }
 
 // isSealDue takes the staged tiles that no seal has selected. A window above stripeCapacity holds more tiles.
@@ -233,13 +227,13 @@ func (s *Sealer) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liv
 	if !s.isUnderPressure {
 		s.threshold = s.window.getSize(limits, s.term.Now())
 	}
-	threshold, isUnderPressure := s.threshold, s.isUnderPressure
+	threshold, isUnderPressure, pressureLimits := s.threshold, s.isUnderPressure, s.pressure.getLimits(limits)
 	s.runner.unlock()
 	if !isSealDue(sumSizes(tiles), len(tiles), threshold, limits.getCapacity()) {
 		return nil
 	}
 	if sumSizes(tiles) < limits.getMinBytes() && threshold < limits.getMinBytes() {
-		limits = getPressureLimits(limits)
+		limits = pressureLimits
 	}
 	target := min(threshold, max(threshold*3/4, limits.getCapacity()))
 	if activeThreshold > threshold {

@@ -10,15 +10,21 @@ import (
 	"stripeseal/internal/testing/simcluster"
 )
 
-// The smallest stripe holds 192 KiB, and the journals hold under 100 KiB for each shard.
+// The smallest stripe holds 48 KiB, and the journals hold under 24 KiB for each shard.
 func TestKnownBugJournalWithoutFreeSpaceForAStripeOfEachShardRefusesPuts(t *testing.T) {
-	knownbug.ExpectFailure(t, "staging of shard [0-9]+ is full", func(t *testing.T) { checkPutsIntoSmallJournals(t, 64, 1<<20) })
+	knownbug.ExpectFailure(t, "staging of shard [0-9]+ is full", func(t *testing.T) { checkPutsIntoSmallJournals(t, 128, 1<<20) })
 }
 
-// The journals hold 192 KiB for each shard, but not the 768 KiB that pay for segment.ChunkSyncCost.
+// The journals hold about 192 KiB for each shard, but not the 768 KiB that pay for segment.ChunkSyncCost.
 func TestJournalPressureSealsStripesBelowTheUsualMinimum(t *testing.T) {
 	t.Parallel()
 	checkPutsIntoSmallJournals(t, 12, 2<<20)
+}
+
+// No shard reaches 192 KiB before the journals are full.
+func TestFullJournalSealsStillSmallerStripes(t *testing.T) {
+	t.Parallel()
+	checkPutsIntoSmallJournals(t, 24, 2<<20)
 }
 
 func checkPutsIntoSmallJournals(t *testing.T, shardCount, chunkSize int) {
