@@ -23,7 +23,8 @@ const (
 	// probeCredit is the number of periods for which a probe delays a closed-loop client.
 	probeCredit = 5
 	maxCredit   = 32
-	// The pause after a failed probe doubles within these limits.
+	// The pause after a failed probe doubles within these limits. It also quadruples if the probe failed at once,
+	// which is typical of a closed loop.
 	minProbeInterval, maxProbeInterval = 500 * time.Millisecond, 8 * time.Second
 	// A request after idleTime without one is not limited by the latency of its predecessor.
 	idleTime = 4 * Period
@@ -42,7 +43,7 @@ type Detector struct {
 	period    time.Duration
 	hitPhases uint8
 
-	lastRequestTime, nextProbeTime, probeInterval time.Duration
+	lastRequestTime, probeTime, nextProbeTime, probeInterval time.Duration
 }
 
 // AddRequest reports whether a request that arrives at the monotonic time now may wait.
@@ -52,7 +53,7 @@ func (d *Detector) AddRequest(now time.Duration) (mayWait bool) {
 	gap := now - d.lastRequestTime
 	d.lastRequestTime = now
 	if !d.isAligned && now >= d.nextProbeTime {
-		d.isAligned, d.hitPhases = true, 0
+		d.isAligned, d.hitPhases, d.probeTime = true, 0, now
 		for phase := range d.credits {
 			d.credits[phase] = probeCredit
 		}
@@ -83,7 +84,11 @@ func (d *Detector) finishPeriod(now time.Duration) {
 	}
 	switch {
 	case minCredit <= 0:
-		d.probeInterval = min(max(2*d.probeInterval, minProbeInterval), maxProbeInterval)
+		d.probeInterval = max(2*d.probeInterval, minProbeInterval)
+		if now-d.probeTime < (probeCredit+2)*Period {
+			d.probeInterval *= 4
+		}
+		d.probeInterval = min(d.probeInterval, maxProbeInterval)
 		d.isAligned, d.nextProbeTime = false, now+d.probeInterval
 	case minCredit > maxCredit/2:
 		d.probeInterval = 0

@@ -43,7 +43,7 @@ func countClosedLoopRequests(connectionCount int, latency, duration time.Duratio
 func TestClosedLoopClientsKeepTheirRate(t *testing.T) {
 	for _, connectionCount := range []int{1, 4, 16} {
 		for _, latency := range []time.Duration{300 * time.Microsecond, time.Millisecond, 5 * time.Millisecond} {
-			for duration, minShare := range map[time.Duration]float64{3 * time.Second: 0.93, testDuration: 0.98} {
+			for duration, minShare := range map[time.Duration]float64{3 * time.Second: 0.96, testDuration: 0.98} {
 				expected := countClosedLoopRequests(connectionCount, latency, duration, func(time.Duration) bool { return false })
 				count := countClosedLoopRequests(connectionCount, latency, duration, new(Detector).AddRequest)
 				if float64(count) < minShare*float64(expected) {
