@@ -168,6 +168,8 @@ type Replica interface {
 	HasSSDSpace() bool
 	// CheckIndexBacklogs returns ErrOverloaded while uploads should wait for the index of a member. It takes no lock.
 	CheckIndexBacklogs() error
+	// ApplyDeferred starts the apply of the committed entries, which a follower defers for up to half a second. It takes no lock.
+	ApplyDeferred()
 	// HasApplied reports whether the StateMachine has loaded or applied the log through position.
 	HasApplied(position LogPosition) bool
 }

@@ -16,6 +16,7 @@ import (
 const (
 	maxDeferredApplySize  = 256 << 10
 	maxDeferredApplyTicks = 1
+	busyApplyTicks        = 4
 )
 
 // queueApply defers the proposals of a data shard's follower, for which no request waits. One large
@@ -35,12 +36,21 @@ func (r *replica) queueApply(m *raftpb.Message) {
 // scheduleDeferredApply leaves the queue to runDeferredApplies, unless that has fallen behind.
 func (r *replica) scheduleDeferredApply(tick int64) {
 	switch {
-	case len(r.applyQueue) == 0:
-	case tick-r.applyQueueTick > maxDeferredApplyTicks:
+	case len(r.applyQueue) == 0, tick < r.getApplyTick():
+	case tick > r.getApplyTick()+maxDeferredApplyTicks:
 		r.applySignal.Notify()
 	default:
 		r.host.deferredApplySignal.Notify()
 	}
+}
+
+// getApplyTick returns the tick from which the queue is due. Each apply writes about eight records beside those of
+// its tiles, so a busy node lets more entries share them.
+func (r *replica) getApplyTick() int64 {
+	if r.HasFrequentPayloads() {
+		return r.applyQueueTick + busyApplyTicks
+	}
+	return r.applyQueueTick
 }
 
 // runDeferredApplies serves one replica at a time. At once, the node's followers would occupy all
@@ -50,7 +60,7 @@ func (h *Host) runDeferredApplies() {
 		h.deferredApplySignal.Wait(context.Background(), sched.Forever)
 		for _, r := range h.replicas.list() {
 			r.mutex.Lock()
-			isDeferred := len(r.applyQueue) > 0 && r.leader == nil
+			isDeferred := len(r.applyQueue) > 0 && r.leader == nil && h.tick.Load() >= r.getApplyTick()
 			r.mutex.Unlock()
 			if isDeferred && h.failure.Load() == nil && r.stateLock.Acquire(context.Background(), 1, 0) {
 				r.applyQueued()
@@ -97,6 +107,9 @@ func (r *replica) applyQueued() (isRemoved bool) {
 	}
 	return false
 }
+
+// ApplyDeferred implements Replica.
+func (r *replica) ApplyDeferred() { r.applySignal.Notify() }
 
 // HasApplied implements Replica.
 func (r *replica) HasApplied(position LogPosition) bool {

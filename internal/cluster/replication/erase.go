@@ -34,6 +34,7 @@ func (r *replica) waitForApplied(index uint64, timeout time.Duration) bool {
 		if isApplied || r.host.scheduler.Now() >= deadline {
 			return isApplied
 		}
+		r.ApplyDeferred()
 	}
 }
 

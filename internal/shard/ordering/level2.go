@@ -78,6 +78,7 @@ func (n *Node) serveLevel2History(incoming rpc.Request) ([][]byte, error) {
 	case replica == nil:
 		return nil, errNoReplica
 	case !replica.HasApplied(position), childStart != "" && !view.HasHandedOff(childStart):
+		replica.ApplyDeferred()
 		return nil, nil
 	}
 	history, answerCount := view.GetHistory(), len(keys)

@@ -192,6 +192,7 @@ func (n *Node) serveHistory(incoming rpc.Request) ([][]byte, error) {
 	since := now - query.minAge
 	times := n.findLocalTimes(view.GetHistory(), query.changes, since-queryDelayMargin, since)
 	if times.getLatest() == sched.Forever {
+		replica.ApplyDeferred()
 		return nil, nil
 	}
 	var response []byte

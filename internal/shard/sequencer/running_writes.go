@@ -28,6 +28,10 @@ const (
 
 type runningWrite struct {
 	id protocol.RequestID
+	// number orders the writes by their first arrival.
+	number uint64
+	// next is an earlier write that has only the same key.
+	next *runningWrite
 	// keys is sorted.
 	keys        []tile.RoutingKey
 	isOverwrite bool
@@ -52,12 +56,7 @@ func (w *runningWrite) contains(key tile.RoutingKey) bool {
 // writes, and no answer depends on it.
 type RunningWrites struct {
 	mutex  sync.Mutex
-	writes []*runningWrite
-}
-
-// find requires the mutex.
-func (r *RunningWrites) find(id protocol.RequestID) int {
-	return slices.IndexFunc(r.writes, func(running *runningWrite) bool { return running.id == id })
+	writes runningSet
 }
 
 // add records the attempt of a gateway's write, and returns the start by which any write is ordered, and its first arrival.
@@ -71,19 +70,18 @@ func (r *RunningWrites) add(arrived *WritePrecondition, termStart time.Duration)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.writes = slices.DeleteFunc(r.writes, func(running *runningWrite) bool { return running.expiresAt <= arrived.ReceivedAt })
-	index := r.find(arrived.ID)
-	if index < 0 && len(r.writes) == maxRunningWriteCount {
+	r.writes.removeExpired(arrived.ReceivedAt)
+	running := r.writes.byID[arrived.ID]
+	if running == nil && len(r.writes.byID) == maxRunningWriteCount {
 		return arrived.GetStartedAt(), arrived.ReceivedAt
 	}
-	if index < 0 {
-		index = len(r.writes)
-		r.writes = append(r.writes, &runningWrite{
+	if running == nil {
+		running = &runningWrite{
 			id: arrived.ID, keys: keys, isOverwrite: arrived.IsOverwrite, arrivalSequence: arrived.arrivalSequence,
 			receivedAt: arrived.ReceivedAt, startedAt: arrived.Timing.StartedAt, attemptEnded: &sched.Event{},
-		})
+		}
+		r.writes.add(running)
 	}
-	running := r.writes[index]
 	running.startedAt, running.isLate = min(running.startedAt, arrived.GetStartedAt()), arrived.Timing.IsLate
 	running.protectedFrom, running.expiresAt = running.startedAt, sched.Forever
 	if len(keys) == 1 && !arrived.Timing.IsLate && running.startedAt >= termStart+electionBacklogDelay {
@@ -99,15 +97,15 @@ func (r *RunningWrites) findOvertaken(arrived *WritePrecondition, startedAt, now
 	defer r.mutex.Unlock()
 	isSingleOverwrite := arrived.canSupersede() && len(arrived.Keys) == 1
 	// A late overwrite may succeed only by being superseded, which arrived could not do after a wait.
-	isUrgent := isSingleOverwrite && slices.ContainsFunc(r.writes, func(running *runningWrite) bool {
-		return running.isLate && running.isOverwrite && running.expiresAt > now && len(running.keys) == 1 && running.contains(arrived.Keys[0])
+	overlapping := r.writes.listOverlapping(arrived.Keys)
+	isUrgent := isSingleOverwrite && slices.ContainsFunc(overlapping, func(running *runningWrite) bool {
+		return running.isLate && running.isOverwrite && running.expiresAt > now && len(running.keys) == 1
 	})
-	for _, running := range r.writes {
+	for _, running := range overlapping {
 		if isUrgent && !running.isOverwrite && len(running.keys) == 1 {
 			continue // Its condition usually fails after arrived.
 		}
-		if running.startedAt >= startedAt || running.protectedFrom > arrived.ReceivedAt || running.expiresAt <= now || running.id == arrived.ID ||
-			!slices.ContainsFunc(arrived.Keys, running.contains) {
+		if running.startedAt >= startedAt || running.protectedFrom > arrived.ReceivedAt || running.expiresAt <= now || running.id == arrived.ID {
 			continue
 		}
 		canSupersede := isSingleOverwrite && running.isOverwrite && len(running.keys) == 1
@@ -122,8 +120,8 @@ func (r *RunningWrites) findOvertaken(arrived *WritePrecondition, startedAt, now
 func (r *RunningWrites) hasOtherWith(arrived *WritePrecondition, minKeyCount int) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.ContainsFunc(r.writes, func(running *runningWrite) bool {
-		return len(running.keys) >= minKeyCount && running.id != arrived.ID && slices.ContainsFunc(arrived.Keys, running.contains)
+	return slices.ContainsFunc(r.writes.listOverlapping(arrived.Keys), func(running *runningWrite) bool {
+		return len(running.keys) >= minKeyCount && running.id != arrived.ID
 	})
 }
 
@@ -131,8 +129,8 @@ func (r *RunningWrites) hasOtherWith(arrived *WritePrecondition, minKeyCount int
 func (r *RunningWrites) HasOverwrite(key tile.RoutingKey, now time.Duration) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.ContainsFunc(r.writes, func(running *runningWrite) bool {
-		return running.isOverwrite && running.expiresAt > now && running.contains(key)
+	return slices.ContainsFunc(r.writes.listOverlapping([]tile.RoutingKey{key}), func(running *runningWrite) bool {
+		return running.isOverwrite && running.expiresAt > now
 	})
 }
 
@@ -157,11 +155,11 @@ func (r *RunningWrites) waitForBacklog(arrived *WritePrecondition, current *Sequ
 func (r *RunningWrites) markMisdated(id protocol.RequestID) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	index := r.find(id)
-	if index < 0 || r.writes[index].wasMisdated {
+	running := r.writes.byID[id]
+	if running == nil || running.wasMisdated {
 		return false
 	}
-	r.writes[index].wasMisdated = true
+	running.wasMisdated = true
 	return true
 }
 
@@ -206,15 +204,15 @@ func (r *RunningWrites) BeginAttempt(arrived *WritePrecondition, current *Sequen
 func (r *RunningWrites) EndAttempt(id protocol.RequestID, expectsRetry bool, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	index := r.find(id)
-	if index < 0 {
+	running := r.writes.byID[id]
+	if running == nil {
 		return
 	}
-	running := r.writes[index]
 	running.attemptEnded.Set()
 	if expectsRetry {
 		running.expiresAt, running.attemptEnded = now+retryTimeout, &sched.Event{}
+		r.writes.addExpiring(running)
 	} else {
-		r.writes = slices.Delete(r.writes, index, index+1)
+		r.writes.remove(running)
 	}
 }
