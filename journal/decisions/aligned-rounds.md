@@ -15,10 +15,13 @@ Four closed-loop connections would fall from 2,500 puts a second to 500.
 |---|---|
 | The gateway marks a request that closely follows its connection's last response | Reasoned: an open-loop pool that reuses its newest connection looks the same from a few thousand requests a second, and a remote closed-loop client does not. |
 | The leader tests whether arrivals lock to one phase of the period | Reasoned: four connections with flat keys pass through many leaders. Those that do not wait randomize the phase for those that do, so some would stay aligned for ever. |
-| **The same test at the entry, for each client host** | All requests of a client then wait or none does, so the lock shows. One bit in the write's trailer tells the leader. |
+| The same test at the gateway, for each client host | Merged first (37f7dbc2). All requests of a client then wait or none does, so the lock shows. **It failed for clients whose pauses vary:** four connections with pauses of 0 to 4 ms fell from 808, 565 and 719 puts a second to 363, 315 and 445. Our model had no such pauses. |
+| Compare the client's rate with and without waits | Reasoned: it measures the harm itself, but a tenth needs thousands of requests in each state. |
+| **That test, and evidence of spare connections** | An open-loop pool grows for its bursts, so it uses a connection that has been idle for 50 ms several times a second, at any rate. A closed loop never does, and is not even probed. |
 
-Each quarter of the period gains 7 for a period in which it gets a request, and loses 1 otherwise. In the model of `rounds_test.go`, 1 to 16 connections keep 93% of their rate over 3 s and 98% over a minute.
-64 connections with a latency of 12 ms kept 95%: their arrivals spread over all phases at times.
+In the phase test, each quarter of the period gains 7 for a period in which it gets a request, and loses 1 otherwise. It remains for a host that has a closed loop beside another client.
+In the model of `rounds_test.go`, 94% to 99% of open-loop requests wait at 2 to 2,000 a second. Closed loops with pauses of up to 10 ms lose nothing.
+Every error but one is harmless: a pool that is small and reuses its oldest connection gets no rounds, and neither does the Go client, which has no connection for each call.
 
 ## Measured
 
@@ -37,3 +40,13 @@ We expected 15% less CPU from the rounds alone, and got none: the clock samples 
 Rounds save no bytes at the peak share, because a round's one frame ends in 2 KiB of padding, which the commit window fills with the next payload. At 5% of the share, journals write 3.40 instead of 3.61.
 
 The planted bug is `aligned-round-without-wakeup`.
+
+## Applies and running writes
+
+After the rounds, applies took 17% of the peak mix's CPU, half of it in Pebble's skip list. Each apply sets about eight records beside those of its tiles.
+
+| Change, by itself | Result |
+|---|---|
+| A busy node's followers apply every 400 ms instead of every 100 | Two simultaneous pairs of five nodes: 967 to 882 µs, and 711 to 685 µs for each put; 614 to 560 allocations. Kept. A query that needs the apply starts it. |
+| The running writes of a shard are indexed by ID and key, and not scanned six times | `BenchmarkRunningWrites`, with 512 of them: 2,682 to 583 ns under the mutex. Kept. |
+| A journal keeps two frame buffers outside `sync.Pool` | They were 14% of an allocation profile, but from the start: 108.6 to 107.2 KB for each put. Not kept. |

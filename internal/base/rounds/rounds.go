@@ -3,6 +3,7 @@
 package rounds
 
 import (
+	"math/bits"
 	"sync"
 	"time"
 )
@@ -26,16 +27,26 @@ const (
 	// The pause after a failed probe doubles within these limits. It also quadruples if the probe failed at once,
 	// which is typical of a closed loop.
 	minProbeInterval, maxProbeInterval = 500 * time.Millisecond, 8 * time.Second
-	// A request after idleTime without one is not limited by the latency of its predecessor.
-	idleTime = 4 * Period
+	// A request on a connection that has been idle for spareTime is not limited by the latency of its predecessor.
+	spareTime = 50 * time.Millisecond
+	// A client has spare connections once startSlotCount of the last eight slots have had such a request,
+	// and until fewer than keepSlotCount have.
+	slotTime                      = 100 * time.Millisecond
+	startSlotCount, keepSlotCount = 3, 2
 )
 
 // Detector decides whether the requests of one client may wait for aligned rounds. Its zero value is ready.
 //
-// A closed-loop client sends a request when it gets a response, so any wait lowers its rate. While its requests do wait,
-// they all arrive in the same phase of the period. Those of an open-loop client keep arriving in all phases.
+// A closed-loop client sends a request when it gets a response, so any wait lowers its rate. It keeps its connections
+// busy, and while its requests wait, they tend to arrive in one phase of the period. An open-loop client has spare
+// connections for its bursts, and its requests keep arriving in all phases. A client must show both.
 type Detector struct {
 	mutex sync.Mutex
+	// spareSlots has a bit for each recent slot in which a spare connection was used. The lowest is for slot.
+	slot                time.Duration
+	spareSlots          uint8
+	hasSpareConnections bool
+
 	// isAligned lasts until a phase has no credit.
 	isAligned bool
 	credits   [phaseCount]int
@@ -43,15 +54,18 @@ type Detector struct {
 	period    time.Duration
 	hitPhases uint8
 
-	lastRequestTime, probeTime, nextProbeTime, probeInterval time.Duration
+	probeTime, nextProbeTime, probeInterval time.Duration
 }
 
-// AddRequest reports whether a request that arrives at the monotonic time now may wait.
-func (d *Detector) AddRequest(now time.Duration) (mayWait bool) {
+// AddRequest reports whether a request that arrives at the monotonic time now may wait. connectionIdleTime is the time
+// since the last response on its connection, or 0 if that is unknown.
+func (d *Detector) AddRequest(now, connectionIdleTime time.Duration) (mayWait bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	gap := now - d.lastRequestTime
-	d.lastRequestTime = now
+	isSpare := connectionIdleTime >= spareTime
+	if d.updateSpareConnections(now, isSpare); !d.hasSpareConnections {
+		return isSpare
+	}
 	if !d.isAligned && now >= d.nextProbeTime {
 		d.isAligned, d.hitPhases, d.probeTime = true, 0, now
 		for phase := range d.credits {
@@ -62,11 +76,21 @@ func (d *Detector) AddRequest(now time.Duration) (mayWait bool) {
 		d.finishPeriod(now)
 		d.period, d.hitPhases = period, 0
 	}
-	if gap >= idleTime {
-		return true
+	if !isSpare {
+		d.hitPhases |= 1 << (now % Period / (Period / phaseCount))
 	}
-	d.hitPhases |= 1 << (now % Period / (Period / phaseCount))
-	return d.isAligned
+	return d.isAligned || isSpare
+}
+
+func (d *Detector) updateSpareConnections(now time.Duration, isSpare bool) {
+	if slot := now / slotTime; slot > d.slot {
+		d.slot, d.spareSlots = slot, d.spareSlots<<(slot-d.slot)
+	}
+	if isSpare {
+		d.spareSlots |= 1
+	}
+	count := bits.OnesCount8(d.spareSlots)
+	d.hasSpareConnections = count >= startSlotCount || d.hasSpareConnections && count >= keepSlotCount
 }
 
 func (d *Detector) finishPeriod(now time.Duration) {

@@ -44,6 +44,8 @@ type CallerTiming struct {
 	IsSignatureUnique bool
 	// ClientHash is equal in the requests from one host.
 	ClientHash uint8
+	// ConnectionIdleTime is the time from the last response on the connection to StartedAt, or 0 without one.
+	ConnectionIdleTime time.Duration
 	// The remaining fields are as in protocol.Call.
 	InvocationID protocol.InvocationID
 	IsRetry      bool

@@ -69,11 +69,11 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 		r.Clock.RequestSamples()
 	}
 	state.options = GetWriteOptions(ctx)
-	var clientHash uint8
 	if caller := state.options.Caller; caller != nil {
 		timing := caller.GetTiming()
 		state.calledAt, state.isOrdered = timing.StartedAt, write.Size < largeWriteSize
-		clientHash = timing.ClientHash
+		state.mayWait = write.MutationCount == 1 && write.Size < largeWriteSize &&
+			r.writeDetectors[timing.ClientHash].AddRequest(r.scheduler.Now(), timing.ConnectionIdleTime)
 		if timing.SignedAt != 0 {
 			state.id.SetCallHash(timing.SignatureHash ^ uint32(state.options.Step))
 		}
@@ -86,7 +86,6 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 			defer state.watched.endWrite()
 		}
 	}
-	state.mayWait = write.MutationCount == 1 && write.Size < largeWriteSize && r.writeDetectors[clientHash].AddRequest(r.scheduler.Now())
 	reader, err := r.writeInWindow(&state)
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
 	if isRefusal && refusal.Status == protocol.StatusDelayed || state.isPossibleCopy && write.ticket == nil {

@@ -27,6 +27,8 @@ type arrival struct {
 	isSignatureUnique bool
 	invocationID      protocol.InvocationID
 	isRetry           bool
+	// connectionIdleTime is router.CallerTiming.ConnectionIdleTime.
+	connectionIdleTime time.Duration
 }
 
 // getEarliestArrival bounds the arrival of input that a waiting reader was offered at receivedAt.
@@ -81,6 +83,8 @@ func (r *request) noteArrival() {
 	if isFirst := r.connection.arrival == (arrival{}); isFirst {
 		sentAfter := getEarliestArrival(current.readAt, processPauses.getLatestPause(current.readAt))
 		current.earliest = min(current.earliest, max(sentAfter, socket.establishedAt))
+	} else {
+		current.connectionIdleTime = current.readAt - time.Duration(socket.lastWriteStart.Load())
 	}
 	r.connection.arrival = current
 }
@@ -117,6 +121,7 @@ func (c *callerStream) GetTiming() router.CallerTiming {
 	return router.CallerTiming{
 		StartedAt: c.arrival.readAt, Deadline: c.arrival.earliest + minCallerTimeout,
 		SignatureAge: c.arrival.signatureAge, SignedAt: c.arrival.signedAt, SignatureHash: c.arrival.signatureHash, IsSignatureUnique: c.arrival.isSignatureUnique,
-		ConnectionID: c.socket.connectionID, ClientHash: c.socket.clientHash, InvocationID: c.arrival.invocationID, IsRetry: c.arrival.isRetry,
+		ConnectionID: c.socket.connectionID, InvocationID: c.arrival.invocationID, IsRetry: c.arrival.isRetry,
+		ClientHash: c.socket.clientHash, ConnectionIdleTime: c.arrival.connectionIdleTime,
 	}
 }

@@ -208,3 +208,19 @@ func TestOnlyAnIncompleteTLSRecordKeepsItsArrival(t *testing.T) {
 		checkEqual(t, "earliest arrival", records.addInput([]byte(input.text), time.Duration(index)), input.expected)
 	}
 }
+
+func TestConnectionIdleTimeFollowsTheLastResponse(t *testing.T) {
+	const pause = 60 * time.Millisecond
+	gateway, socket, timings := serveTimedPuts(t, func(string) {})
+	put := func() time.Duration {
+		sendTimed(t, socket, gateway.formatHead(adminKey, "PUT", "/tiles/k", "content-length: 1")+"a")
+		checkEqual(t, "outcome", gateway.readResponse(socket, "PUT").outcome, "200")
+		return (<-timings).ConnectionIdleTime
+	}
+	startedAt := time.Now()
+	checkEqual(t, "idle time of a new connection", put(), 0)
+	time.Sleep(pause)
+	if idleTime, elapsed := put(), time.Since(startedAt); idleTime < pause || idleTime > elapsed {
+		t.Errorf("the idle time is %v, expected %v to %v", idleTime, pause, elapsed)
+	}
+}

@@ -8,15 +8,17 @@ import (
 
 	"stripeseal/internal/base/rounds"
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/testing/simcluster"
 )
 
 var roundOptions = simcluster.Options{Seed: 1, NodeCount: 5, ShardCount: 5, IsThrottled: true}
 
-// timePut writes a tile to one of 20 slides.
-func (r *trial) timePut(index int) time.Duration {
-	startedAt := r.World.Now()
-	r.Require(r.observer.putTiles(background, r.newTile(fmt.Sprintf("slide-%d/%d", r.random.IntN(20), index), 600)))
+// timePut writes a tile to one of 20 slides, as a gateway does for a connection that has been idle for idleTime.
+func (r *trial) timePut(index int, idleTime time.Duration) time.Duration {
+	startedAt, remote := r.World.Now(), newRemoteCaller(r.Main, 0)
+	remote.timing.ConnectionIdleTime = idleTime
+	r.Require(r.observer.putTiles(router.WithCaller(background, remote), r.newTile(fmt.Sprintf("slide-%d/%d", r.random.IntN(20), index), 600)))
 	return r.World.Now() - startedAt
 }
 
@@ -24,7 +26,7 @@ func (r *trial) timePut(index int) time.Duration {
 func (r *trial) runOpenLoopPuts(firstIndex, count int) (latencies []time.Duration) {
 	for index := range count {
 		r.Main.Go(func() {
-			latency := r.timePut(firstIndex + index)
+			latency := r.timePut(firstIndex+index, r.drawDuration(60*time.Millisecond))
 			latencies = append(latencies, latency)
 		})
 		r.Sleep(time.Duration(r.random.ExpFloat64() * float64(time.Second) / 1500))
@@ -84,12 +86,12 @@ func TestClosedLoopPutsDoNotWaitForAlignedRounds(t *testing.T) {
 		waitingCount := 0
 		sched.RunParallel(r.Main, connectionCount, func(connection int) {
 			for index := range putCount {
-				if r.timePut(connection*putCount+index) > rounds.Period*3/4 {
+				if r.timePut(connection*putCount+index, 0) > rounds.Period*3/4 {
 					waitingCount++
 				}
 			}
 		})
-		if limit := connectionCount * putCount / 30; waitingCount > limit {
+		if limit := connectionCount * putCount / 100; waitingCount > limit {
 			r.Fatalf("%d puts have waited for a round, expected at most %d", waitingCount, limit)
 		}
 	})

@@ -35,9 +35,10 @@ type remoteCaller struct {
 	isBehindProxy bool
 }
 
-// newRemoteCaller is the caller of a request that has just arrived on a new connection.
+// newRemoteCaller is the caller of a request that has just arrived on a connection of its own. Half of them may wait for an aligned round.
 func newRemoteCaller(scheduler sched.Scheduler, roundTripTime time.Duration) *remoteCaller {
 	timing := router.CallerTiming{StartedAt: scheduler.Now(), Deadline: scheduler.Now() + minWaitingTime, ConnectionID: scheduler.Random() | 1}
+	timing.ConnectionIdleTime = time.Duration(timing.ConnectionID>>1&1) * time.Second
 	return &remoteCaller{scheduler: scheduler, timing: timing, roundTripTime: roundTripTime}
 }
 
