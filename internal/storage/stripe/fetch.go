@@ -18,7 +18,9 @@ import (
 
 const (
 	// minDecodeWeight for each input makes the decode limits bound the number of decodes too.
-	minDecodeWeight         = 16 << 10
+	minDecodeWeight = 16 << 10
+	// minToleratingLength exceeds the range that a read of one ordinary tile fetches.
+	minToleratingLength     = 32 << 10
 	clientDecodeTimeout     = 5 * time.Second
 	backgroundDecodeTimeout = 5 * time.Minute
 )
@@ -128,9 +130,9 @@ func (f *fetch) getSourceRank(position int) sourceRank {
 }
 
 // toleratesOutages reports whether a bulk fetch reads from node between its outages. A decode reads DataCount times the
-// bytes, which costs a scan more than a hedge at the start of each outage.
+// bytes, which costs a scan more than a hedge at the start of each outage. A short read is quicker to decode.
 func (f *fetch) toleratesOutages(node *clustermap.Node) bool {
-	return f.priority == chunkstore.PriorityBulk && node.Demotion.Fault == clustermap.FaultFlapping && node.SlowDisk == ""
+	return f.priority == chunkstore.PriorityBulk && f.length >= minToleratingLength && node.Demotion.Fault == clustermap.FaultFlapping && node.SlowDisk == ""
 }
 
 // isImpossible reports whether a target has failed and cannot be decoded. If a chunk is missing, its

@@ -55,15 +55,18 @@ func TestDegradedReadsHaveLimitedInputs(t *testing.T) {
 	})
 }
 
-func TestOnlyBulkFetchesReadFromAFlappingNode(t *testing.T) {
+func TestOnlyLongBulkFetchesReadFromAFlappingNode(t *testing.T) {
 	runSimulation(t, 1, 22, func(c *fakeCluster, reader Store) {
 		layout := c.writeSegment(t, reader, newTiles(1, 400, 12_000)).layout
 		for _, fault := range []clustermap.Fault{clustermap.FaultFlapping, clustermap.FaultSlow} {
 			c.clusterMap.GetNode(layout.Chunks[0].Node).Demotion.Fault = fault
 			for priority := range chunkstore.PriorityBackground {
-				_, isDecoded, err := reader.(*store).fetchRanges(fetchRequest{layout: layout, targets: []int{0}, length: 4096, priority: priority})
-				if expected := fault != clustermap.FaultFlapping || priority != chunkstore.PriorityBulk; err != nil || isDecoded != expected {
-					t.Errorf("fault %q, priority %d: isDecoded is %v with error %v, expected %v", fault, priority, isDecoded, err, expected)
+				for _, length := range []int{4096, minToleratingLength} {
+					_, isDecoded, err := reader.(*store).fetchRanges(fetchRequest{layout: layout, targets: []int{0}, length: length, priority: priority})
+					expected := fault != clustermap.FaultFlapping || priority != chunkstore.PriorityBulk || length < minToleratingLength
+					if err != nil || isDecoded != expected {
+						t.Errorf("fault %q, priority %d, length %d: isDecoded is %v with error %v, expected %v", fault, priority, length, isDecoded, err, expected)
+					}
 				}
 			}
 		}
