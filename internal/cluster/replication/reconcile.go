@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +28,9 @@ const (
 // transferState is a handover of leadership. The target first gets entries without delay. Then
 // proposals are refused until the pending ones are applied, so that none has an unknown outcome.
 type transferState struct {
+	// target is the first healthy voter of nodes, which is chosen again until proposals are blocked.
 	target              *follower
+	nodes               []clustermap.NodeID
 	startTick           int64
 	phaseTick           int64
 	isBlockingProposals bool
@@ -237,17 +240,23 @@ func (r *replica) measureSyncLag(tick int64) {
 
 // startTransfer hands over to the first of nodes that has a healthy voter.
 func (r *replica) startTransfer(nodes []clustermap.NodeID, tick int64) {
+	if target, t := r.findTransferTarget(nodes, tick), &r.leader.transfer; target != nil {
+		t.target, t.nodes, t.startTick, t.phaseTick = target, nodes, tick, tick
+		r.dispatchAppends()
+	}
+}
+
+func (r *replica) findTransferTarget(nodes []clustermap.NodeID, tick int64) *follower {
 	t := &r.leader.transfer
 	for _, node := range nodes {
 		for _, f := range r.leader.followers {
 			if p := f.peer; p.node == node && f.isVoter && r.isCaughtUp(f) && tick >= max(t.retryTick, f.slowTick) &&
 				tick-p.livenessTick.Load() >= minLiveTicks && !p.declinesLeadership.Load() {
-				t.target, t.startTick, t.phaseTick = f, tick, tick
-				r.dispatchAppends()
-				return
+				return f
 			}
 		}
 	}
+	return nil
 }
 
 func (r *replica) DeferHandover(term uint64, isForClient bool) (func(), error) {
@@ -273,6 +282,10 @@ func (r *replica) DeferHandover(term uint64, isForClient bool) (func(), error) {
 
 func (r *replica) pollTransfer(tick int64) {
 	t := &r.leader.transfer
+	// A new leader starts a transfer before all followers have answered. A worse target would hand over once more.
+	if !t.isBlockingProposals {
+		t.target = cmp.Or(r.findTransferTarget(t.nodes, tick), t.target)
+	}
 	switch {
 	case r.leader.deferralCount > 0 && t.slowSyncCount < slowSyncTicks && tick-t.startTick < maxDeferralTicks:
 		t.phaseTick = tick - 1
