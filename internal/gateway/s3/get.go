@@ -100,6 +100,7 @@ func (c *connection) sendResponse(step func(*request) error) {
 	response.Header.SetNoDefaultContentType(true)
 	r.recordOutcome(r.runStep(&scratch.exchange, func(r *request) error {
 		r.applyCORS(r.Method, "")
+		_ = r.setLeaderHint()
 		return step(r)
 	}))
 	if c.hasStreamed {

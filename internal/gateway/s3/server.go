@@ -304,7 +304,7 @@ func (r *request) admit() error {
 	for _, step := range [...]func(*request) error{
 		(*request).checkOverload, (*request).authenticate, (*request).noteSignatureAge,
 		(*request).reportWriteArrival, (*request).admitConnection,
-		(*request).checkHeaders, (*request).route, (*request).authorize, (*request).parseTicket,
+		(*request).checkHeaders, (*request).route, (*request).authorize, (*request).setLeaderHint, (*request).parseTicket,
 		(*request).identifyWrite, (*request).prepareBody,
 	} {
 		if err := step(r); err != nil {

@@ -73,6 +73,9 @@ func (b *Bucket) readMembers(ctx context.Context, keys []string, visit func(inde
 	if err != nil {
 		return err
 	}
+	if len(names) > 0 {
+		ctx = WithSlide(ctx, names[0], names[len(names)-1])
+	}
 	response, err := b.sendSigned(ctx, http.MethodPost, "", "archive=tar&missing=skip", body)
 	if err != nil {
 		return err

@@ -59,6 +59,7 @@ type Bucket struct {
 	httpClient   *http.Client
 	endpoints    []*endpoint
 	requestCount atomic.Uint64
+	leaders      leaderCache
 	// hasBatchReads is set by DetectBatchReads.
 	hasBatchReads bool
 }
@@ -194,8 +195,10 @@ func (r *retrier) waitForRetry(ctx context.Context, timeout time.Duration) bool 
 
 // sendRequest retries send on the endpoints in turn. The library's retries would stay on one.
 func sendRequest[Output any](ctx context.Context, b *Bucket, send func(*endpoint) (Output, error)) (Output, error) {
-	for retries := (retrier{}); ; {
-		target := b.chooseEndpoint()
+	for retries, target := (retrier{}), b.findLeader(ctx); ; target = nil {
+		if target == nil {
+			target = b.chooseEndpoint()
+		}
 		output, err := send(target)
 		if err == nil {
 			target.avoidedUntil.Store(0)
@@ -220,6 +223,7 @@ func (b *Bucket) sendAttempt(ctx context.Context, target *endpoint, method, path
 	}
 	payloadHash := fmt.Sprintf("%x", sha256.Sum256(body))
 	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
+	askForLeader(request)
 	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
 	if err := signer.SignHTTP(ctx, b.credentials.Value, request, payloadHash, "s3", b.config.Region, time.Now()); err != nil {
 		return nil, err
@@ -228,6 +232,7 @@ func (b *Bucket) sendAttempt(ctx context.Context, target *endpoint, method, path
 	if err != nil {
 		return nil, newResponseError(&http.Response{}, err)
 	}
+	b.recordLeader(ctx, response)
 	return response, nil
 }
 

@@ -214,7 +214,7 @@ func (u *uploader) sendFiles(ctx context.Context, batch []*file) (err error) {
 		if isLost(batch[0]) {
 			isNeeded = isLost
 		}
-		err = u.bucket.ExtractArchive(ctx, isLost(batch[0]), func(isRetry bool) ([]byte, error) {
+		err = u.bucket.ExtractArchive(s3client.WithSlide(ctx, batch[0].key, batch[len(batch)-1].key), isLost(batch[0]), func(isRetry bool) ([]byte, error) {
 			if isRetry {
 				if err := u.compareFiles(ctx, batch); err != nil {
 					return nil, err

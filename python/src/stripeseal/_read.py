@@ -10,6 +10,7 @@ from urllib3 import BaseHTTPResponse
 
 from stripeseal._archive import Tile, parse_archive
 from stripeseal._errors import RetryableError, UnavailableError
+from stripeseal._leaders import find_common_key
 from stripeseal._transport import Request, Retries, Transport
 
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
@@ -83,11 +84,13 @@ def read_tiles(transport: Transport, bucket: str, keys: list[str], skip_missing:
     while keys:
         requested = keys[:max_key_count]
         body = json.dumps(requested, ensure_ascii=False).encode()
-        request = Request("POST", f"/{bucket}", query, body=body, is_streamed=True)
+        request = Request(
+            "POST", f"/{bucket}", query, body=body, is_streamed=True, slide_key=find_common_key(requested)
+        )
         received: list[Tile] = []
         try:
             decode = partial(_decode_tiles, requested, skip_missing, received)
-            transport.send_attempt(retries.choose_endpoint(), request, decode)
+            transport.send_attempt(retries.choose_endpoint(request.slide_key), request, decode)
             answered_count = len(requested)
             retries.restart_timeout()
         except RetryableError as error:

@@ -26,6 +26,7 @@ from stripeseal._errors import (
     RetryableError,
     UnavailableError,
 )
+from stripeseal._leaders import LOCATE_HEADER, Leaders, encode_key
 
 Result = TypeVar("Result")
 
@@ -50,6 +51,8 @@ class Request:
     accepted_statuses: Sequence[int] = ()
     # If set, `decode` reads the body.
     is_streamed: bool = False
+    # A key of the slide whose leader should get the request.
+    slide_key: str | None = None
 
 
 def normalize_endpoint(endpoint: str) -> str:
@@ -113,9 +116,10 @@ class Transport:
     # A forked process makes its own connections. It leaves the parent's pools alone, since their locks may be held.
     _pools: dict[tuple[int, str], urllib3.HTTPConnectionPool] = field(default_factory=dict, repr=False)
     _failure_times: dict[str, float] = field(default_factory=dict, repr=False)
+    _leaders: Leaders = field(default_factory=Leaders, repr=False)
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**self.__dict__, "_pools": {}, "_failure_times": {}}
+        return {**self.__dict__, "_pools": {}, "_failure_times": {}, "_leaders": Leaders()}
 
     def close(self) -> None:
         for endpoint in self.endpoints:
@@ -128,7 +132,7 @@ class Transport:
         retries = Retries(self)
         while True:
             try:
-                return self.send_attempt(retries.choose_endpoint(), request, decode)
+                return self.send_attempt(retries.choose_endpoint(request.slide_key), request, decode)
             except RetryableError as error:
                 if not retries.wait_after_failure():
                     raise UnavailableError(retries.describe_timeout(error)) from error
@@ -144,6 +148,8 @@ class Transport:
         token = request_cancellations.set(cancellations)
         try:
             response = self._send_once(endpoint, request)
+            if request.slide_key is not None:
+                self._leaders.record_response(request.slide_key, response.headers)
             try:
                 if response.status < 300 or response.status in request.accepted_statuses:
                     return decode(response)
@@ -163,10 +169,11 @@ class Transport:
     def record_failure(self, endpoint: str) -> None:
         self._failure_times[endpoint] = time.monotonic()
 
-    def choose_endpoint(self, candidates: Sequence[str]) -> str:
+    def choose_endpoint(self, candidates: Sequence[str], slide_key: str | None) -> str:
         oldest_time = time.monotonic() - _AVOIDANCE_SECONDS
         healthy = [each for each in candidates if self._failure_times.get(each, oldest_time) <= oldest_time]
-        return _random.choice(healthy or candidates)
+        leader = self._leaders.find_endpoint(slide_key)
+        return leader if leader is not None and leader in healthy else _random.choice(healthy or candidates)
 
     def _get_pool(self, endpoint: str) -> urllib3.HTTPConnectionPool:
         pool_key = (os.getpid(), endpoint)
@@ -181,6 +188,8 @@ class Transport:
         if request.query:
             target += "?" + urlencode(request.query, quote_via=quote)
         signed = AWSRequest(request.method, endpoint + target, dict(request.headers), request.body)
+        if request.slide_key is not None and len(self.endpoints) > 1:
+            signed.headers[LOCATE_HEADER] = encode_key(request.slide_key)
         _Signer(Credentials(self.access_key, self.secret_key), "s3", "us-east-1").add_auth(signed)
         # The signature is of UTF-8, and http.client would send a str as Latin-1.
         headers: dict[str, Any] = {name.title(): value.encode() for name, value in signed.headers.items()}
@@ -209,10 +218,10 @@ class Retries:
         """Count `retry_timeout` from the next failure."""
         self._deadline, self._backoff = math.inf, _MIN_BACKOFF_SECONDS
 
-    def choose_endpoint(self) -> str:
+    def choose_endpoint(self, slide_key: str | None = None) -> str:
         min_count = min(self._failure_counts.values())
         candidates = [endpoint for endpoint, count in self._failure_counts.items() if count == min_count]
-        self._endpoint = self._transport.choose_endpoint(candidates)
+        self._endpoint = self._transport.choose_endpoint(candidates, slide_key)
         return self._endpoint
 
     def wait_after_failure(self) -> bool:

@@ -19,6 +19,7 @@ from stripeseal._errors import (
     UnavailableError,
     UnknownOutcomeError,
 )
+from stripeseal._leaders import find_common_key
 from stripeseal._ticket import build_ticket_request, fetch_ticket
 from stripeseal._transport import Request, Retries, Transport
 
@@ -175,10 +176,10 @@ class _WriteCall:
 
     def _send_mutations(self, mutations: Sequence[Mutation]) -> Failures:
         """Return failures that are a RequestError, a RefusedError or an UnknownOutcomeError."""
-        endpoint = self._retries.choose_endpoint()
-        request = self._write.build_request(mutations)
-        is_large_put = request.method == "PUT" and len(request.body) >= _LARGE_PUT_SIZE
         keys = [each.key for each in mutations]
+        request = replace(self._write.build_request(mutations), slide_key=find_common_key(keys))
+        endpoint = self._retries.choose_endpoint(request.slide_key)
+        is_large_put = request.method == "PUT" and len(request.body) >= _LARGE_PUT_SIZE
         ticket_request = build_ticket_request(self._write.bucket, self._call_id, keys, is_large_put)
         ticket = self._open_tickets.get(keys[0])
         try:

@@ -1,0 +1,99 @@
+"""Checks the HAProxy configurations in deploy/ against mock nodes.
+
+The argument is a directory for the files of the check.
+"""
+
+import http.client
+import http.server
+import re
+import socket
+import ssl
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+LEADER_ID = 2
+answered_probes = threading.Semaphore(0)
+
+
+class NodeHandler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        self.send_response_only(200)
+        self.send_header("Node-Port", str(self.connection.getsockname()[1]))
+        if self.headers.get("X-Stripeseal-Locate") == "*":
+            self.send_header("X-Stripeseal-Leader", f"{LEADER_ID}, https://leader:7401")
+        self.end_headers()
+        if self.path == "/_stripeseal/ready":
+            answered_probes.release()
+
+
+def create_certificate(directory: Path) -> None:
+    """Write the files that the configurations name."""
+    certificate_path, key_path = directory / "stripeseal-ca.crt", directory / "s3.key"
+    options = "req -x509 -newkey rsa:2048 -nodes -subj /CN=s3 -addext subjectAltName=IP:127.0.0.1"
+    command = ["openssl", *options.split(), "-out", str(certificate_path), "-keyout", str(key_path)]
+    subprocess.run(command, check=True, capture_output=True)
+    (directory / "stripeseal.pem").write_text(certificate_path.read_text() + key_path.read_text())
+
+
+def start_node(directory: Path) -> int:
+    server_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    server_context.load_cert_chain(directory / "stripeseal.pem")
+    node = http.server.ThreadingHTTPServer(("127.0.0.1", 0), NodeHandler)
+    node.socket = server_context.wrap_socket(node.socket, server_side=True)
+    threading.Thread(target=node.serve_forever, daemon=True).start()
+    return node.server_port
+
+
+@contextmanager
+def run_proxy(directory: Path, name: str, node_ports: list[int]) -> Iterator[http.client.HTTPSConnection]:
+    listener = socket.create_server(("127.0.0.1", 0))
+    config = Path("deploy", name).read_text().replace("bind :7401", f"bind fd@{listener.fileno()}")
+    servers = "".join(f"  server node-{index + 1} 127.0.0.1:{port}\n" for index, port in enumerate(node_ports))
+    config = re.sub(r"(  server .*\n)+", servers, config).replace("/etc/haproxy/", "")
+    (directory / name).write_text(config)
+    command = ["haproxy", "-n", "100", "-f", name]
+    with subprocess.Popen(command, cwd=directory, pass_fds=[listener.fileno()]) as proxy:
+        try:
+            context = ssl.create_default_context(cafile=directory / "stripeseal-ca.crt")
+            yield http.client.HTTPSConnection(*listener.getsockname(), context=context, timeout=30)
+        finally:
+            proxy.kill()
+
+
+def find_serving_port(connection: http.client.HTTPSConnection, path: str) -> int:
+    connection.request("GET", path)
+    with connection.getresponse() as response:
+        assert response.status == 200
+        assert "X-Stripeseal-Leader" not in response.headers
+        response.read()
+        return int(response.headers["Node-Port"])
+
+
+def check_probe(directory: Path) -> None:
+    """The node's S3 certificate is not from the cluster's authority."""
+    node_port = start_node(directory)
+    with run_proxy(directory, "haproxy.cfg", [node_port]) as connection:
+        for _ in range(3):
+            assert answered_probes.acquire(timeout=30), "no probe has reached the node"
+        assert find_serving_port(connection, "/") == node_port
+
+
+def check_affinity(directory: Path) -> None:
+    node_ports = [start_node(directory) for _ in range(3)]
+    leader_port = node_ports[LEADER_ID - 1]
+    with run_proxy(directory, "haproxy-affinity.cfg", node_ports) as connection:
+        first_ports = {find_serving_port(connection, f"/tiles/{index}-slide_files/0/0_0.jpeg") for index in range(6)}
+        assert first_ports != {leader_port}, "slides without a known leader are not balanced"
+        ports = [find_serving_port(connection, f"/tiles/0-slide_files/{level}/1_2.jpeg") for level in range(1, 13)]
+        # A late probe on a busy machine takes the leader out of use for a moment.
+        assert ports.count(leader_port) > len(ports) * 2 // 3, f"the ports are {ports}, expected {leader_port}"
+
+
+if __name__ == "__main__":
+    create_certificate(Path(sys.argv[1]))
+    check_probe(Path(sys.argv[1]))
+    check_affinity(Path(sys.argv[1]))
