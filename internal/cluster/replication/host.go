@@ -203,14 +203,8 @@ func (h *Host) recoverState() error {
 	if err := h.checkRollbackMarker(); err != nil {
 		return err
 	}
-	for _, stored := range descriptors {
-		if stored.state != stateRemoved {
-			state := cmp.Or(recovered.states[replicaKey{stored.shard.ID, stored.id}], &raftState{})
-			if err := h.startReplica(stored, *state); err != nil {
-				return err
-			}
-			h.logSizeSinceLogTruncation.Add(state.log.getSizeAfter(stored.applied.index) + 1)
-		}
+	if err := h.startStoredReplicas(descriptors, recovered.states); err != nil {
+		return err
 	}
 	for _, id := range h.journal.ListPayloads() {
 		if h.replicas.get(id.Shard) == nil {
@@ -264,6 +258,27 @@ func (h *Host) Bootstrap(initial *clustermap.Map) error {
 		}
 	}
 	return h.runLogTruncation()
+}
+
+// startStoredReplicas loads several at a time, because each waits for one small read of the SSD after another. The
+// first is loaded alone, since it may be that of the control group.
+func (h *Host) startStoredReplicas(descriptors []descriptor, states map[replicaKey]*raftState) error {
+	const concurrency = 8
+	failures := make([]error, len(descriptors))
+	start := func(index int) {
+		if stored := descriptors[index]; stored.state != stateRemoved {
+			state := cmp.Or(states[replicaKey{stored.shard.ID, stored.id}], &raftState{})
+			h.logSizeSinceLogTruncation.Add(state.log.getSizeAfter(stored.applied.index) + 1)
+			failures[index] = h.startReplica(stored, *state)
+		}
+	}
+	if len(descriptors) == 0 {
+		return nil
+	}
+	if start(0); failures[0] == nil {
+		sched.RunLimited(h.scheduler, len(descriptors)-1, concurrency, func(index int) { start(index + 1) })
+	}
+	return cmp.Or(failures...)
 }
 
 // closeIfEmpty closes a replica that a snapshot has created and not completed. A bootstrap node must not
