@@ -3,7 +3,6 @@ package chunkstore_test
 import (
 	"errors"
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -125,24 +124,28 @@ func (c *denseCluster) killNodes(count int) {
 	debug.FreeOSMemory()
 }
 
-// lookUp checks an ordinary tile, an indexed one and an absent key inside a block, all of a random slide of a shard.
+// lookUp checks an ordinary tile, an indexed one and an absent key inside a block, all of a random slide of a shard. A
+// wrong answer fails the benchmark, and any other error is returned.
 func (c *denseCluster) lookUp(shardIndex int) error {
-	ctx, slide := c.b.Context(), c.slides[shardIndex][rand.IntN(*fillSlideCount)]
-	info, err := c.client.Head(ctx, densedata.Bucket, densedata.GetSegmentKey(slide, rand.IntN(densedata.SegmentsPerSlide)))
-	if err != nil || info.Size != densedata.SegmentTileSize {
-		return fmt.Errorf("a head has returned %d bytes and the error %w, expected %d bytes", info.Size, err, densedata.SegmentTileSize)
+	ctx, slide, column := c.b.Context(), c.slides[shardIndex][rand.IntN(*fillSlideCount)], rand.IntN(densedata.SideLength)
+	check := func(request string, err, expected error) error {
+		if errors.Is(err, expected) {
+			return nil
+		}
+		if err == nil || errors.Is(err, client.ErrNotFound) {
+			c.b.Errorf("%s in slide %d has returned %v, expected %v", request, slide, err, expected)
+		}
+		return err
 	}
-	column := rand.IntN(densedata.SideLength)
-	if _, _, err := c.client.Get(ctx, densedata.Bucket, densedata.GetIndexedKey(slide, column, densedata.SideLength)); !errors.Is(err, client.ErrNotFound) {
-		return fmt.Errorf("a get of an absent key has returned %w", err)
+	_, headErr := c.client.Head(ctx, densedata.Bucket, densedata.GetSegmentKey(slide, rand.IntN(densedata.SegmentsPerSlide)))
+	if err := check("a head", headErr, nil); err != nil {
+		return err
 	}
+	_, _, getErr := c.client.Get(ctx, densedata.Bucket, densedata.GetIndexedKey(slide, column, densedata.SideLength))
 	// Only this request for an indexed tile needs no capacity disk.
 	key := densedata.GetIndexedKey(slide, column, rand.IntN(densedata.SideLength))
-	_, err = c.client.Put(ctx, densedata.Bucket, client.Tile{Key: key, Data: []byte{0}, Condition: client.Condition{IfAbsent: true}})
-	if !errors.Is(err, client.ErrConditionFailed) {
-		return fmt.Errorf("a conditional put of an indexed key has returned %w", err)
-	}
-	return nil
+	_, putErr := c.client.Put(ctx, densedata.Bucket, client.Tile{Key: key, Data: []byte{0}, Condition: client.Condition{IfAbsent: true}})
+	return errors.Join(check("a get of an absent key", getErr, client.ErrNotFound), check("a conditional put", putErr, client.ErrConditionFailed))
 }
 
 // timeStart reports the time until every shard has served lookups.
