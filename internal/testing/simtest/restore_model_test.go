@@ -225,6 +225,10 @@ func (h *slideHistory) restoreSnapshot(ctx context.Context, snapshot slideSnapsh
 		if isExpired = errors.Is(err, client.ErrInvalid) && isOld; isExpired || h.mayMisdateChanges {
 			return nil
 		}
+		if err == nil && counts.LostCount > 0 {
+			// The chunks of a node count as lost after the repair delay, although it returns.
+			return fmt.Errorf("%w: %d tiles count as lost", client.ErrUnavailable, counts.LostCount)
+		}
 		return err
 	})
 	if h.mayMisdateChanges {
