@@ -80,6 +80,10 @@ func (s Slides) readPart(slide tile.RoutingKey, keys tile.Range) (SlideState, er
 	} else if errors.Is(err, tileindex.ErrSlidesUnknown) {
 		return SlideState{IsUnknown: true}, nil
 	}
+	// A nested slide ends when its empty record is removed. No event would follow for the later tiles of its directory.
+	if slide.GetLocality() != slide && part.LastChange == (tileindex.Position{}) {
+		part.HasTiles = false
+	}
 	return SlideState{
 		HasTiles: part.HasTiles, IsComplete: part.IsComplete, HasNestedSlides: part.HasNestedSlides,
 		ChangedAt: part.ChangedAt, CompletedAt: part.CompletedAt, LastChange: part.LastChange.Append(nil),

@@ -249,3 +249,21 @@ func TestWaitingReaderGetsACompletionAtOnceAndAnIdleFeedWritesNothing(t *testing
 		}
 	})
 }
+
+// A new leader publishes the marker's changes again, after the slide's record is gone and its directory has a new tile.
+func TestRepeatedChangeDoesNotReviveANestedSlide(t *testing.T) {
+	t.Parallel()
+	options := simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{ReclaimTime: time.Second}}
+	runTrial(t, options, func(r *trial) {
+		const marker, key = "cases/0017/_SUCCESS", "cases/0017/a"
+		reader := startFeedReader(r.Cluster, r.observer.client, client.ChangeOptions{})
+		r.putKeys(marker)
+		r.Require(r.observer.deleteTiles(background, marker))
+		r.Sleep(4 * time.Second)
+		r.putKeys(key)
+		r.findShard()[0].Kill()
+		r.Sleep(5 * time.Second)
+		r.Require(r.observer.deleteTiles(background, key))
+		reader.requireEvents("cases/0017/:deleted cases/:deleted")
+	})
+}
