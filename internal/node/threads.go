@@ -30,7 +30,11 @@ const (
 	maxCostlyThreadCount = 6
 	// Below minReducedCPU cores of load, the reserve's timer would cost more than it saves. A reduction lasts down to half of it.
 	minReducedCPU = 0.15
-	// From maxReducedWriteRate, in bytes a second to all devices, a node keeps all threads.
+	// A reserved thread is released when a socket waits for maxReadDelay. From minWriteRate, in bytes a second to all
+	// devices or about 50 puts, maxWriteDelay applies, because a put meets that delay at each of its steps on five nodes.
+	maxReadDelay, maxWriteDelay = 3 * time.Millisecond, time.Millisecond
+	minWriteRate                = 1 << 20
+	// From maxReducedWriteRate, a node keeps all threads.
 	maxReducedWriteRate = 80 << 20
 	// maxReducedCopyRate is in bytes a second of large responses. Its threads would wait for each other
 	// well below maxThreadUtilization. See journal/decisions/large-objects.md.
@@ -79,12 +83,15 @@ func adaptThreadCount(running *Node) error {
 		writeRates[0] = float64(usage.writtenBytes-previous.writtenBytes) / elapsed
 		copyRate := float64(usage.copiedBytes-previous.copiedBytes) / elapsed
 		chosen := chooseThreadCount(current, limit, (usage.cpuTime-previous.cpuTime).Seconds()/elapsed, slices.Max(writeRates[:]), copyRate)
-		if previous = usage; chosen != current {
-			current = chosen
-			totalCount := min(max(current, minThreadCount), limit)
-			runtime.GOMAXPROCS(totalCount)
-			reserve.SetCount(totalCount - current)
+		previous, current = usage, chosen
+		totalCount, maxDelay := min(max(current, minThreadCount), limit), maxReadDelay
+		if slices.Max(writeRates[:]) > minWriteRate {
+			maxDelay = maxWriteDelay
 		}
+		if totalCount != runtime.GOMAXPROCS(0) {
+			runtime.GOMAXPROCS(totalCount)
+		}
+		reserve.Configure(totalCount-current, maxDelay)
 	}
 }
 

@@ -25,7 +25,7 @@ The peak mix through S3 with TLS, on throttled RAM-backed nodes. The variants of
 | All are released at once, for at least 40 ms | They were held for only 35 to 47% of the time. |
 | Profile-guided optimization, from a profile of the peak mix | 914, 893, 897 against 956, 888, 899 µs. No gain, and a build takes four times the CPU. Not kept. |
 
-The first holder wakes every millisecond. If no socket was read meanwhile, and at every fourth check anyway, it writes to an `eventfd` that a goroutine awaits. A late answer is the delay that a request would have had,
+The first holder wakes every millisecond, or every three without writes. It then writes to an `eventfd` that a goroutine awaits. A late answer is the delay that a request would have had,
 whatever its cause, and releases one processor. The processor is held again after 5 ms, at a check that finds another one idle.
 
 The runtime's monitor thread now sleeps for 10 ms at a time, because it never sees an idle process. That saves two system calls for each operation, but it takes a processor back from a system call only that late.
@@ -34,7 +34,15 @@ connections made 1,496 and 1,566 PUTs a second against 2,014 and 2,147. With 0.1
 
 ## Cost
 
-One thread queues what several would run in parallel: the put p50 rose by 2 ms in each comparison.
+One thread queues what several would run in parallel, above all the burst of an aligned round. The first version sent a probe only in a millisecond without a socket read, or every fourth, and tolerated a wait of 3 ms.
+The cells of a row ran at the same time, on five nodes at the peak share and a load average of 60 to 70. Each has the CPU in µs, and the put p50, p90 and p99 in ms.
+
+| First version | A release before each deferred apply | **A probe in every millisecond** | Six threads |
+|---|---|---|---|
+| 400; 11.2, 19.0, 22.1 | 414; 10.6, 17.9, 20.4 | | 488; 9.8, 15.1, 18.1 |
+| 385; 11.7, 19.8, 31.0 | | 399; 10.9, 17.1, 24.1 | 459; 10.3, 16.0, 22.8 |
+
+The write limit is one to keep, so the probe was chosen despite its 3.5%. It is also simpler. Setting `GOMAXPROCS` in a node's environment turns the whole rule off.
 
 ## Tasks and timers for each put
 

@@ -21,18 +21,9 @@ const minSlowCallTime = 100 * time.Microsecond
 var (
 	processStart   = time.Now()
 	processReserve atomic.Pointer[Reserve]
-	// hasInput means that a socket has been read since the last check.
-	hasInput atomic.Bool
 	// slowCallCount is the number of running system calls that are expected to be slow.
 	slowCallCount atomic.Int32
 )
-
-// NoteInput tells the process's Reserve that the scheduler is polling the network, which saves it a probe.
-func NoteInput() {
-	if !hasInput.Load() {
-		hasInput.Store(true)
-	}
-}
 
 // BlockingCalls is the system calls of one kind, such as the reads of a file. A thread keeps its processor during
 // such a call, so a slow one takes another from the process's Reserve beforehand. The zero value is ready.

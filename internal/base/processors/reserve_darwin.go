@@ -1,12 +1,14 @@
 package processors
 
+import "time"
+
 // Reserve holds no processor on this system, which has no futex.
 type Reserve struct{}
 
 // NewReserve returns a Reserve.
 func NewReserve() (*Reserve, error) { return &Reserve{}, nil }
 
-// SetCount has no effect.
-func (*Reserve) SetCount(int) {}
+// Configure has no effect.
+func (*Reserve) Configure(int, time.Duration) {}
 
 func (*Reserve) prepareSlowCall() {}

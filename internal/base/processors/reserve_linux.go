@@ -12,19 +12,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// A processor is released if the scheduler polls no socket for checkInterval, or if a ready socket waits for
-	// maxProbeAge checks behind others. A busy process gets a probe every probePeriod checks.
-	checkInterval = time.Millisecond
-	maxProbeAge   = 3
-	probePeriod   = 4
-	// It is held again once the others have spare time, but not before minReleaseTime.
-	minReleaseTime = 5 * time.Millisecond
-)
+// A processor is held again once the others have spare time, but not before minReleaseTime.
+const minReleaseTime = 5 * time.Millisecond
 
 // Reserve holds processors while the remaining ones keep up. A process has at most one.
 type Reserve struct {
-	// count is the argument of SetCount, and countRaised ends the wait for one above 0.
+	// count and maxDelay are the arguments of Configure, and countRaised ends the wait for a count above 0.
+	maxDelay    atomic.Int64
 	count       atomic.Int32
 	countRaised chan struct{}
 	// The goroutine of the first holder also makes the checks, so that holder is the last to be released.
@@ -35,9 +29,7 @@ type Reserve struct {
 	// A probe is a write to the eventfd probeDescriptor. It is pending until the scheduler has run the reader.
 	probeDescriptor int
 	isProbePending  atomic.Bool
-	// probeAge is the number of checks since the last probe.
-	probeAge int
-	running  [1]metrics.Sample
+	running         [1]metrics.Sample
 }
 
 // NewReserve returns a Reserve that holds no processor yet. It lasts as long as the process.
@@ -68,8 +60,10 @@ func NewReserve() (*Reserve, error) {
 	return r, nil
 }
 
-// SetCount sets the number of processors to hold: at most MaxCount, and less than GOMAXPROCS. It never blocks.
-func (r *Reserve) SetCount(count int) {
+// Configure sets the number of processors to hold: at most MaxCount, and less than GOMAXPROCS. One is released whenever
+// a ready socket has waited for maxDelay, which costs two wakeups in each maxDelay to find out. It never blocks.
+func (r *Reserve) Configure(count int, maxDelay time.Duration) {
+	r.maxDelay.Store(int64(maxDelay))
 	if previous := r.count.Swap(int32(count)); previous == 0 && count > 0 {
 		notify(r.countRaised)
 	}
@@ -79,7 +73,7 @@ func (r *Reserve) run() {
 	for first := &r.holders[0]; ; {
 		switch {
 		case first.isHolding():
-			for end, errno := time.Now().Add(checkInterval), unix.EINTR; errno == unix.EINTR; {
+			for end, errno := time.Now().Add(time.Duration(r.maxDelay.Load())), unix.EINTR; errno == unix.EINTR; {
 				errno = first.sleepWithProcessor(time.Until(end))
 			}
 		case r.count.Load() > 0:
@@ -89,7 +83,7 @@ func (r *Reserve) run() {
 			<-r.countRaised
 		}
 		switch heldCount, count := r.countHeld(), int(r.count.Load()); {
-		case heldCount > count || heldCount > 0 && r.checkLateness():
+		case heldCount > count || heldCount > 0 && r.replaceProbe():
 			r.releaseProcessor()
 		case heldCount < count && r.hasSpareProcessor():
 			r.holdProcessor()
@@ -106,18 +100,13 @@ func (r *Reserve) countHeld() (count int) {
 	return count
 }
 
-// checkLateness reports whether the pending probe is late, and sends the next one when it is due.
-func (r *Reserve) checkLateness() bool {
-	r.probeAge++
-	isPolling, isPending := hasInput.Swap(false), r.isProbePending.Load()
-	if !isPending && (!isPolling || r.probeAge >= probePeriod) {
-		increment := uint64(1)
-		r.probeAge = 0
-		r.isProbePending.Store(true)
-		// An eventfd refuses a write only when its 64-bit counter would overflow.
-		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(r.probeDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
-	}
-	return isPending && (!isPolling || r.probeAge >= maxProbeAge)
+// replaceProbe sends a probe, and reports whether the previous one is still pending.
+func (r *Reserve) replaceProbe() (isLate bool) {
+	increment := uint64(1)
+	isLate = r.isProbePending.Swap(true)
+	// An eventfd refuses a write only when its 64-bit counter would overflow.
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(r.probeDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+	return isLate
 }
 
 // hasSpareProcessor reports whether a processor would be idle at this instant even if one more were held.

@@ -3,12 +3,14 @@ package processors
 import (
 	"runtime"
 	"runtime/metrics"
-	"sync/atomic"
 	"testing"
 	"time"
 )
 
-const processorCount = 4
+const (
+	processorCount = 4
+	maxDelay       = time.Millisecond
+)
 
 func countRunning() int {
 	running := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}}
@@ -33,7 +35,7 @@ func startReserve(t *testing.T) *Reserve {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
-		reserve.SetCount(0)
+		reserve.Configure(0, maxDelay)
 		waitUntil(t, "the return of all processors", func() bool { return reserve.countHeld() == 0 && countRunning() == 1 })
 		runtime.GOMAXPROCS(previous)
 	})
@@ -42,7 +44,7 @@ func startReserve(t *testing.T) *Reserve {
 
 func waitUntilHeld(t *testing.T, reserve *Reserve, count int) {
 	t.Helper()
-	reserve.SetCount(count)
+	reserve.Configure(count, maxDelay)
 	waitUntil(t, "the held processors", func() bool { return reserve.countHeld() == count && countRunning() == count+1 })
 }
 
@@ -55,16 +57,10 @@ func TestReserveFollowsItsCount(t *testing.T) {
 
 func TestLongComputationReleasesTheReserve(t *testing.T) {
 	reserve := startReserve(t)
-	for _, hasSocketInput := range []bool{false, true} {
-		waitUntilHeld(t, reserve, processorCount-1)
-		var isReleased atomic.Bool
-		for deadline := time.Now().Add(2 * time.Minute); !isReleased.Load() && time.Now().Before(deadline); {
-			if isReleased.Store(reserve.countHeld() < processorCount-1); hasSocketInput {
-				NoteInput()
-			}
-		}
-		if !isReleased.Load() {
-			t.Fatalf("the reserve is held during a computation, with socket input: %v", hasSocketInput)
+	waitUntilHeld(t, reserve, processorCount-1)
+	for deadline := time.Now().Add(2 * time.Minute); reserve.countHeld() == processorCount-1; {
+		if time.Now().After(deadline) {
+			t.Fatal("the whole reserve is held during a computation")
 		}
 	}
 }
@@ -88,7 +84,7 @@ func TestHeldProcessorsStopForTheRuntime(t *testing.T) {
 		runtime.GC()
 		waitUntilHeld(t, reserve, processorCount-1)
 		runtime.GOMAXPROCS(1)
-		time.Sleep(checkInterval)
+		time.Sleep(maxDelay)
 		runtime.GOMAXPROCS(processorCount)
 	}
 }

@@ -7,13 +7,10 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"stripeseal/internal/base/processors"
 )
 
 // Receive reads from a non-blocking socket. It returns 0 bytes with an error, and at the end of the stream.
 func Receive(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
-	processors.NoteInput()
 	size, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), 0, 0, 0)
 	return max(int(size), 0), errno
 }

@@ -8,8 +8,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"stripeseal/internal/base/processors"
 )
 
 // These are the ordinary system calls. The race detector needs them to see that a write precedes
@@ -17,7 +15,6 @@ import (
 
 // Receive reads from a non-blocking socket. It returns 0 bytes with an error, and at the end of the stream.
 func Receive(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
-	processors.NoteInput()
 	return convertResult(unix.Read(int(descriptor), buffer))
 }
 
