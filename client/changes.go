@@ -178,7 +178,7 @@ func newChangePage(changes protocol.Changes, cursor *changeCursor, last *protoco
 
 func (c *Client) readChangeLog(ctx context.Context, request protocol.ReadChangesRequest) (response protocol.ReadChangesResponse, err error) {
 	err = c.runWithMap(ctx, request.Filter.Bucket, func(clusterMap *clustermap.Map) error {
-		if err := c.requireChangeFeed(ctx, clusterMap); err != nil {
+		if _, err := c.requireLevel3(ctx, clusterMap, "the change feed"); err != nil {
 			return err
 		}
 		shard := clusterMap.GetChangeLogShard()
@@ -195,19 +195,6 @@ func (c *Client) readChangeLog(ctx context.Context, request protocol.ReadChanges
 		return nil
 	})
 	return response, err
-}
-
-// requireChangeFeed keeps the request from a node of version 2.1, which would seem unreachable.
-func (c *Client) requireChangeFeed(ctx context.Context, clusterMap *clustermap.Map) (err error) {
-	if !clusterMap.HasLevel(clustermap.Level3) {
-		if clusterMap, err = c.refreshMap(ctx); err != nil {
-			return err
-		}
-	}
-	if err := clusterMap.RequireLevel(clustermap.Level3, "the change feed"); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	return nil
 }
 
 // FollowChanges yields the pages of the change feed from options.Cursor on, and waits for further ones. It retries for

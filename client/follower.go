@@ -11,13 +11,9 @@ import (
 
 // UpdateFollower is for `import --follow`. It returns the stored record after request, or nil. A request is safe to repeat.
 func (c *Client) UpdateFollower(ctx context.Context, request protocol.FollowerRequest) (*clustermap.Follower, error) {
-	// A node of version 2.1 would seem unreachable.
 	if request.Follower.Sequence == 0 {
-		clusterMap, err := c.refreshMap(ctx)
-		if err != nil {
+		if _, err := c.requireLevel3(ctx, nil, "import --follow"); err != nil {
 			return nil, err
-		} else if err := clusterMap.RequireLevel(clustermap.Level3, "import --follow"); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}
 	response, _, err := c.control.call(ctx, rpc.MethodUpdateFollower, request, true)

@@ -90,11 +90,8 @@ func (c *Client) checkPurge(ctx context.Context, request protocol.PurgeRequest) 
 	}
 	// A leader of version 2.1 would purge only the first prefix.
 	if len(request.Prefixes) > 1 {
-		clusterMap, err := c.refreshMap(ctx)
-		if err != nil {
+		if _, err := c.requireLevel3(ctx, nil, "a purge of several prefixes"); err != nil {
 			return err
-		} else if err := clusterMap.RequireLevel(clustermap.Level3, "a purge of several prefixes"); err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}
 	return c.runRequests(len(request.Prefixes), func(index int) error {

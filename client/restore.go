@@ -150,13 +150,11 @@ func (c *Client) visitSelection(ctx context.Context, bucket string, selection Se
 		return err
 	}
 	clusterMap, err := c.getMapWithBucket(ctx, bucket)
-	if err == nil && !clusterMap.HasLevel(clustermap.Level3) {
-		clusterMap, err = c.refreshMap(ctx)
+	if err == nil {
+		clusterMap, err = c.requireLevel3(ctx, clusterMap, "an undelete period")
 	}
 	if err != nil {
 		return err
-	} else if err := clusterMap.RequireLevel(clustermap.Level3, "an undelete period"); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return c.runRequests(len(clusterMap.Shards), func(index int) error {
 		return c.visitSlice(ctx, newSelectionSlice(bucket, selection, clusterMap.Shards[index].Range), visit)

@@ -31,7 +31,9 @@ func (e unknownSelectionError) Error() string {
 func (unknownSelectionError) ExitCode() int { return purgeNoMatchExitCode }
 
 // getSlideName returns the prefix without the extension of a Deep Zoom descriptor, which has no record of its own.
-func (c *purgeCommand) getSlideName() string { return strings.TrimSuffix(c.Prefix, ".dzi") }
+func (c *purgeCommand) getSlideName() string {
+	return strings.TrimSuffix(c.Prefix, tile.DeepZoomExtension)
+}
 
 // checkSelectionKnown returns nil if the cluster confirms that a selected directory has had tiles.
 func (c *purgeCommand) checkSelectionKnown(ctx context.Context, connection *client.Client) error {
@@ -97,9 +99,9 @@ func (c *purgeCommand) checkAuditLog(ctx context.Context, connection *client.Cli
 		case record.Action == audit.ActionGap || record.IsSummary:
 		case record.Action == audit.ActionDelete && record.Protocol != audit.ProtocolRPC:
 			result = errors.New("its only record is an S3 delete, which also succeeds for an absent key")
-		case record.Action == audit.ActionDelete && directory == audit.GetSlide(c.getSlideName()+".dzi"):
+		case record.Action == audit.ActionDelete && directory == audit.GetSlide(c.getSlideName()+tile.DeepZoomExtension):
 			result = fmt.Errorf("its only record may be a delete of %q, which also succeeds for an absent key",
-				c.getSlideName()+".dzi")
+				c.getSlideName()+tile.DeepZoomExtension)
 		default:
 			return errFound
 		}

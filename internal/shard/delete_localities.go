@@ -53,18 +53,10 @@ func (w *tileWriter) deleteBatch(sender caller, request *protocol.DeleteLocaliti
 	if len(scans) == 0 {
 		return &protocol.DeleteLocalitiesResponse{}, nil
 	}
-	holds, err := w.holds.checkPrefixDelete(sender, request.Bucket, request.Prefix, request.ModifiedBefore)
+	slice, err := w.admitPrefixDelete(sender, request.Bucket, request.Prefix, request.ModifiedBefore, precondition)
 	if err != nil {
 		return nil, err
 	}
-	if err := w.service.checkPieceDelete(sender, request.Bucket, request.Prefix); err != nil {
-		return nil, err
-	}
-	slice, err := w.planDeleteSlice(sender, request.Bucket, request.ModifiedBefore, holds)
-	if err != nil {
-		return nil, err
-	}
-	precondition.LegalHolds = holds
 	if request.ModifiedBefore == 0 {
 		w.term.Sequencer.FenceLocalities(localities...)
 	}

@@ -36,6 +36,24 @@ func (w *tileWriter) deletePrefix(sender caller, request *protocol.DeletePrefixR
 	return response, err
 }
 
+// admitPrefixDelete checks what protects the tiles under prefix, sets precondition.LegalHolds, and returns an empty slice.
+func (w *tileWriter) admitPrefixDelete(
+	sender caller, bucket, prefix string, modifiedBefore int64, precondition *sequencer.WritePrecondition,
+) (deleteSlice, error) {
+	holds, err := w.holds.checkPrefixDelete(sender, bucket, prefix, modifiedBefore)
+	if err != nil {
+		return deleteSlice{}, err
+	}
+	if err := w.service.checkPieceDelete(sender, bucket, prefix); err != nil {
+		return deleteSlice{}, err
+	}
+	slice, err := w.planDeleteSlice(sender, bucket, modifiedBefore, holds)
+	if err == nil {
+		precondition.LegalHolds = holds
+	}
+	return slice, err
+}
+
 func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePrefixRequest, precondition *sequencer.WritePrecondition) (*protocol.DeletePrefixResponse, error) {
 	if err := sender.checkPrefixAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, request.GetStart(request.Bucket)); err != nil {
 		return nil, err
@@ -43,18 +61,10 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	if err := checkBucketExists(w.term, sender.clusterMap, request.Bucket); err != nil {
 		return nil, err
 	}
-	holds, err := w.holds.checkPrefixDelete(sender, request.Bucket, request.Prefix, request.ModifiedBefore)
+	slice, err := w.admitPrefixDelete(sender, request.Bucket, request.Prefix, request.ModifiedBefore, precondition)
 	if err != nil {
 		return nil, err
 	}
-	if err := w.service.checkPieceDelete(sender, request.Bucket, request.Prefix); err != nil {
-		return nil, err
-	}
-	slice, err := w.planDeleteSlice(sender, request.Bucket, request.ModifiedBefore, holds)
-	if err != nil {
-		return nil, err
-	}
-	precondition.LegalHolds = holds
 	scan := newTileScan(request.Bucket, request.Selection)
 	// One of the two prefixes starts with the other.
 	precondition.DeletedPrefix = scan.base + tile.RoutingKey(max(request.Prefix, request.LocalityPrefix))

@@ -67,7 +67,7 @@ func (c caller) restrictFilter(filter *protocol.ChangeFilter) error {
 // completeSlides precedes the acknowledgement of a write, which may have put the markers of slides that span shards.
 func (w *tileWriter) completeSlides(request *protocol.WriteRequest, result *state.WriteResult) error {
 	for index := range request.Mutations {
-		if key := request.Mutations[index].Key; strings.HasSuffix(key, tileindex.CompletionMarker) && isSuccessfulPut(request, result, index) {
+		if key := request.Mutations[index].Key; strings.HasSuffix(key, tile.CompletionMarker) && isSuccessfulPut(request, result, index) {
 			if err := w.slides.CompleteOtherParts(tile.NewRoutingKey(request.Bucket, key), result.ModifiedAt); err != nil {
 				return err
 			}

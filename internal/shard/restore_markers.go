@@ -27,7 +27,7 @@ func (p *restorePlan) findSlideMarkers(index tileindex.Index, shardKeys tile.Ran
 			slide, _ := slides.GetSlide(locality)
 			isSpanning := !shardKeys.Contains(locality) || !shardKeys.Contains(tile.GetPrefixEnd(locality))
 			if isSpanning || slide.Completion != (tileindex.Stamp{}) && (!slide.IsComplete() || p.changesSlide(position)) {
-				step.slideMarker = directory + tileindex.CompletionMarker
+				step.slideMarker = directory + tile.CompletionMarker
 			}
 		}
 	})

@@ -8,6 +8,9 @@ import (
 	"stripeseal/internal/base/wire"
 )
 
+// MaxObjectSize is the limit of a large object.
+const MaxObjectSize = 1 << 40
+
 // A large object is an empty tile whose attributes start with a manifest. Its content is tiles of an
 // internal bucket, which no listing of its own bucket shows. The keys there start with
 //
@@ -101,12 +104,11 @@ func (i *Info) GetObjectSize() int {
 	if manifest == nil {
 		return i.Size
 	}
-	const maxObjectSize = 1 << 40
 	reader, size := wire.NewReader(manifest), i.Size
 	reader.Raw(1 + UploadIDLength/2)
 	reader.Uvarint()
 	for range reader.Count() {
-		size = reader.Int(maxObjectSize)
+		size = reader.Int(MaxObjectSize)
 	}
 	return size
 }

@@ -21,15 +21,6 @@ var (
 // IsDirectory reports whether the scope selects exactly the keys that start with it.
 func (s Scope) IsDirectory() bool { return s == "" || strings.HasSuffix(string(s), "/") }
 
-// GetSlideScope returns the scope of the slide whose tiles are in directory. That of a Deep Zoom slide also has its
-// descriptor.
-func GetSlideScope(directory string) Scope {
-	if name := Scope(strings.TrimSuffix(directory, DeepZoomSuffix)); !name.IsDirectory() {
-		return name
-	}
-	return Scope(directory)
-}
-
 // Contains reports whether the scope selects key.
 func (s Scope) Contains(key string) bool {
 	suffix, hasName := strings.CutPrefix(key, string(s))

@@ -12,8 +12,6 @@ const (
 	CompletionMarker = "_SUCCESS"
 	// DeepZoomExtension ends the key of a Deep Zoom descriptor.
 	DeepZoomExtension = ".dzi"
-	// MaxObjectSize is the limit of a large object.
-	MaxObjectSize = 1 << 40
 )
 
 // ZarrMetadataNames are the metadata files of Zarr versions 3 and 2.

@@ -20,13 +20,13 @@ const (
 	FirstWriteSize = len(firstWriteStart) + firstWriteDigitCount
 )
 
+// consolidatedMetadataName is the copy of all metadata of a Zarr 2 group.
+const consolidatedMetadataName = ".zmetadata"
+
 // IsZarrMetadata reports whether key names a document that Zarr 2 or 3 rewrites while it creates an image.
 func IsZarrMetadata(key string) bool {
-	switch key[strings.LastIndexByte(key, '/')+1:] {
-	case "zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata":
-		return true
-	}
-	return false
+	name := key[strings.LastIndexByte(key, '/')+1:]
+	return slices.Contains(ZarrMetadataNames, name) || name == consolidatedMetadataName
 }
 
 // AppendFirstWrite returns a copy of attributes that ends with firstWriteAt, in Unix milliseconds.

@@ -1,8 +1,6 @@
 package s3
 
 import (
-	"encoding/json"
-	"fmt"
 	"strconv"
 	"time"
 
@@ -44,9 +42,7 @@ func (r *request) readChanges() error {
 			return err
 		}
 		if len(page.Changes) > 0 || options.IsPresentOnly || !time.Now().Before(deadline) || r.server.isShuttingDown.Load() {
-			r.setHeader("Cache-Control", "no-store")
-			r.exchange.SetContentType("application/json")
-			return json.NewEncoder(r.exchange).Encode(page)
+			return r.writeJSON(page)
 		}
 		options.Cursor = page.Cursor
 	}
@@ -64,11 +60,10 @@ func parseChangeOptions(query sigv4.Fields) (client.ChangeOptions, error) {
 		options.Wait = time.Duration(min(seconds, maxChangeWait.Seconds()) * float64(time.Second))
 	}
 	if text, isPresent := query.Lookup("partition"); isPresent {
-		var number, count int
-		if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &number, &count); err != nil || number < 1 || number > count {
+		var isValid bool
+		if options.PartitionIndex, options.PartitionCount, isValid = protocol.ParsePartition(text); !isValid {
 			return options, newBadRequest("InvalidArgument", "partition is %.40q, expected NUMBER/COUNT, with NUMBER from 1 to COUNT", text)
 		}
-		options.PartitionIndex, options.PartitionCount = number-1, count
 	}
 	return options, nil
 }

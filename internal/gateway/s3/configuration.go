@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"encoding/json"
 	"errors"
 	"maps"
 	"net/http"
@@ -32,12 +31,6 @@ var (
 	errNoSecretsGrant = newError(http.StatusForbidden, "AccessDenied", "copying credentials needs the verb secrets for the whole bucket")
 	errSignedByURL    = newError(http.StatusForbidden, "AccessDenied", "this request must be signed in its headers")
 )
-
-func (r *request) writeJSON(value any) error {
-	r.setHeader("Cache-Control", "no-store")
-	r.exchange.SetContentType("application/json")
-	return json.NewEncoder(r.exchange).Encode(value)
-}
 
 func (r *request) getConfiguration() error {
 	publicKey, hasPublicKey := r.Query.Lookup(publicKeyParameter)

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"encoding/json"
 	"net/http"
 	"net/textproto"
 	"net/url"
@@ -176,6 +177,13 @@ func (r *request) setHeader(name, value string) {
 	if value != "" {
 		r.exchange.Response.Header.Set(name, value)
 	}
+}
+
+// writeJSON sends value in a response that no cache may store.
+func (r *request) writeJSON(value any) error {
+	r.setHeader("Cache-Control", "no-store")
+	r.exchange.SetContentType("application/json")
+	return json.NewEncoder(r.exchange).Encode(value)
 }
 
 // setNoContent makes the response 204 unless err is not nil. It returns err.

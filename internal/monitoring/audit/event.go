@@ -157,8 +157,8 @@ type Record struct {
 func GetSlide(key string) string {
 	localityPrefix := tile.GetLocalityPrefix(key)
 	switch extension := path.Ext(key); strings.ToLower(extension) {
-	case ".dzi":
-		return strings.TrimSuffix(key, extension) + "_files/"
+	case tile.DeepZoomExtension:
+		return strings.TrimSuffix(key, extension) + tile.DeepZoomSuffix
 	case ".svs", ".ndpi", ".tif", ".tiff", ".btf", ".qptiff", ".bif", ".czi", ".scn", ".mrxs", ".vsi", ".isyntax":
 		if !strings.Contains(key[len(localityPrefix):], "/") {
 			return key

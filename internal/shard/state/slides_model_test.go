@@ -80,7 +80,7 @@ func (m *slideModel) applyMutation(mutation protocol.Mutation, position tileinde
 	}
 	slide := m.slides[key.GetLocality()]
 	slide.isComplete = slide.isComplete && slide.lastChange == position
-	if strings.HasSuffix(mutation.Key, tileindex.CompletionMarker) && mutation.Kind != protocol.MutationSetAttributes {
+	if strings.HasSuffix(mutation.Key, tile.CompletionMarker) && mutation.Kind != protocol.MutationSetAttributes {
 		slide.isComplete = mutation.Kind == protocol.MutationPut
 	}
 	slide.lastChange, slide.isExact = position, m.isKnown()

@@ -212,10 +212,6 @@ func TestSlideIsCompleteUntilItsNextChange(t *testing.T) {
 				step.name, slide, lastChange, step.isComplete)
 		}
 	}
-	slide := s.getSlide(first)
-	if bucket, scope := slide.GetScope(); bucket != slideBucket || !scope.Contains("S.dzi") || !scope.Contains(first) {
-		t.Errorf("the scope is %q of bucket %q, expected one with the descriptor and the tiles", scope, bucket)
-	}
 }
 
 func TestSlidesAreUnknownUntilTheMigrationEnds(t *testing.T) {

@@ -18,11 +18,11 @@ const (
 )
 
 // IsIndexable reports whether a block can replace the entry. A large object's manifest is needed by the apply that
-// removes it, and a CompletionMarker is read without its slide.
+// removes it, and a completion marker is read without its slide.
 func (r *Record) IsIndexable() bool {
 	manifest, _ := tile.SplitManifest(r.Entry.Info.Attributes)
 	return r.Exists && !r.Entry.IsIndexed() && !r.Entry.Location.IsStaged() && !r.Entry.IsLost() && manifest == nil &&
-		!strings.HasSuffix(string(r.Key), CompletionMarker)
+		!strings.HasSuffix(string(r.Key), tile.CompletionMarker)
 }
 
 // NewBlock is a block that may replace the entries of its tiles.

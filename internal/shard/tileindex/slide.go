@@ -10,9 +10,7 @@ import (
 // This file has what a shard knows about each of its slides. See journal/decisions/slide-records.md.
 
 const (
-	// CompletionMarker is the name, directly in a slide's directory, of the tile whose put completes the slide.
-	CompletionMarker = tile.CompletionMarker
-	// MinSlideTileCount is the size from which a locality without a CompletionMarker gets a record. The tiles of
+	// MinSlideTileCount is the size from which a locality without a completion marker gets a record. The tiles of
 	// the other localities are ungrouped, and share one record.
 	MinSlideTileCount = 16
 	// Ungrouped is the Slide.Locality of that record.
@@ -109,7 +107,7 @@ type Slide struct {
 	Locality tile.RoutingKey
 	TileTotals
 	History
-	// Completion is the last put of the CompletionMarker, or zero. In a shard without the marker's key, it has the
+	// Completion is the last put of the completion marker, or zero. In a shard without the marker's key, it has the
 	// position of the last change before that put; see PartCompletion.
 	Completion Stamp
 	// HasNestedSlides is false if no nested slide of the locality has a record.
@@ -130,16 +128,9 @@ type Partition struct {
 	isChanged bool
 }
 
-// IsComplete reports that the last change of the slide in this shard was the put of its CompletionMarker.
+// IsComplete reports that the last change of the slide in this shard was the put of its completion marker.
 func (s *Slide) IsComplete() bool {
 	return s.Completion != Stamp{} && s.Completion.Position == s.LastChange
-}
-
-// GetScope returns the bucket, and the name that selects the whole slide. For S_files/ it also selects S.dzi,
-// which has another locality and is in no count of this record. It requires a locality other than Ungrouped.
-func (s *Slide) GetScope() (bucket string, scope tile.Scope) {
-	bucket, directory := s.Locality.Split()
-	return bucket, tile.GetSlideScope(directory)
 }
 
 // findPartition returns the index of the partition that has key, or -1 if the slide has none.
@@ -209,5 +200,5 @@ func IsSlideKey(key tile.RoutingKey) bool {
 
 // isCompletionMarker takes the locality of key.
 func isCompletionMarker(key, locality tile.RoutingKey) bool {
-	return key[len(locality)-1:] == "/"+CompletionMarker
+	return key[len(locality)-1:] == "/"+tile.CompletionMarker
 }

@@ -10,7 +10,7 @@ import (
 
 // This file has the completion of the slides that are not one locality in one shard, and what the change feed reads.
 //
-// A nested slide is a coordinate directory that has had a CompletionMarker, such as slides/0017/ in the locality
+// A nested slide is a coordinate directory that has had a completion marker, such as slides/0017/ in the locality
 // slides/. Its record has a history and a completion, but counts no tile, so all else treats it as a tombstone.
 
 // Change is a change of one slide. A tile that is in a nested slide has one Change for each slide around it.
@@ -35,7 +35,7 @@ const (
 	ChangeIsWhole
 )
 
-// PartCompletion completes a slide in a shard that does not have the key of its CompletionMarker.
+// PartCompletion completes a slide in a shard that does not have the key of its completion marker.
 type PartCompletion struct {
 	Slide tile.RoutingKey `cbor:"1,keyasint"`
 	// LastChange is the encoded SlidePart.LastChange. The part is complete only while that stays the same.
@@ -53,12 +53,12 @@ type SlidePart struct {
 	ChangedAt, CompletedAt int64
 }
 
-// GetCompletedSlide returns the slide that a put of key completes, if key is a CompletionMarker.
+// GetCompletedSlide returns the slide that a put of key completes, if key is a completion marker.
 func GetCompletedSlide(key tile.RoutingKey) (slide tile.RoutingKey, isMarker bool) {
-	if !strings.HasSuffix(string(key), "/"+CompletionMarker) || !IsSlideKey(key) {
+	if !strings.HasSuffix(string(key), "/"+tile.CompletionMarker) || !IsSlideKey(key) {
 		return "", false
 	}
-	return key[:len(key)-len(CompletionMarker)], true
+	return key[:len(key)-len(tile.CompletionMarker)], true
 }
 
 // IsNested reports whether the record is that of a nested slide.
@@ -176,7 +176,7 @@ func (t *SlideTable) completePart(request *PartCompletion, position Position) {
 	if completion.Position != (Position{}) && completion.Position.Compare(slide.Completion.Position) >= 0 {
 		slide.Completion = completion
 		stamp := Stamp{Position: position, Time: completion.Time}
-		t.reportChange(Change{Stamp: stamp, Slide: directory, Key: directory + CompletionMarker, Flags: ChangeIsUrgent})
+		t.reportChange(Change{Stamp: stamp, Slide: directory, Key: directory + tile.CompletionMarker, Flags: ChangeIsUrgent})
 	}
 }
 

@@ -229,16 +229,6 @@ func (v *Inventory) FindNewest(keys tile.Range) (*Manifest, error) {
 	return nil, nil
 }
 
-// MayHaveLaterHead reports whether a disk is unlisted, or has a chunk of a head after that of manifest, which may be nil.
-func (v *Inventory) MayHaveLaterHead(manifest *Manifest) bool {
-	for part, id := range v.parts {
-		if isHead(id) && (!manifest.HasRuns() || part.Compare(manifest.GetHead()) > 0) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(v.Listings, func(listing chunkstore.Listing) bool { return listing.HasFailedDisk })
-}
-
 // MapKeys is a range that every checkpoint of MapShard covers.
 var MapKeys = tile.Range{End: "\x00"}
 

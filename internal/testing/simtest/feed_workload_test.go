@@ -71,7 +71,7 @@ func (f *feedWorkload) changeCompletion(_ context.Context, sender *caller) {
 	default:
 		keys := tileindex.GetLocalityRange(tile.NewRoutingKey(simcluster.Bucket, slide))
 		current, _ := sender.client.FetchMap(background)
-		err := sender.putTiles(background, f.newTile(slide+tileindex.CompletionMarker, 16))
+		err := sender.putTiles(background, f.newTile(slide+tile.CompletionMarker, 16))
 		if err == nil && current != nil && current.FindShard(keys.Start) != current.FindShard(keys.End) {
 			f.coverage[spanningCompletionEvent]++
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/status"
@@ -70,7 +71,7 @@ func (s *recoveryScenario) hasSlideRecordWith(text string) (isFound bool) {
 // Only its record shows that a slide has had a delete after its marker.
 func TestSlideHistorySurvivesSplitsAndTheLossOfEverySSD(t *testing.T) {
 	runRecoveryScenario(t, splittingOptions, func(s *recoveryScenario) {
-		getMarker := func(number int) string { return fmt.Sprintf("old-%d/%s", number, tileindex.CompletionMarker) }
+		getMarker := func(number int) string { return fmt.Sprintf("old-%d/%s", number, tile.CompletionMarker) }
 		var expected []*tileindex.Slide
 		for number := range 6 {
 			s.putTiles([]client.Tile{{Key: getMarker(number)}})

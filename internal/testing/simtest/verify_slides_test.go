@@ -121,7 +121,7 @@ func (s *scanner) scanSlide(ctx context.Context, sender *caller) {
 	for index := range keys {
 		keys[index] = fmt.Sprintf("%s0/%d_0", directory, index)
 	}
-	keys = append(keys, directory+tileindex.CompletionMarker)
+	keys = append(keys, directory+tile.CompletionMarker)
 	for _, key := range keys {
 		if _, err := sender.client.Put(ctx, scannerBucket, client.Tile{Key: key}); err != nil {
 			return

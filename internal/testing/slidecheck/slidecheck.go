@@ -71,7 +71,7 @@ func Verify(index tileindex.Index) (records Records, err error) {
 func verifySlide(slide *tileindex.Slide, tiles []countedTile) error {
 	for _, counted := range tiles {
 		locality := counted.key.GetLocality()
-		isMarker := strings.HasSuffix(string(locality), "/") && counted.key == locality+tileindex.CompletionMarker
+		isMarker := strings.HasSuffix(string(locality), "/") && counted.key == locality+tile.CompletionMarker
 		if isMarker && slide.Locality == tileindex.Ungrouped {
 			return fmt.Errorf("the slide of %q has no record", counted.key)
 		}

@@ -34,9 +34,6 @@ func (b *Bucket) DetectBatchReads(ctx context.Context, prefix string) {
 	}
 }
 
-// HasBatchReads reports whether the source is Stripeseal.
-func (b *Bucket) HasBatchReads() bool { return b.hasBatchReads }
-
 // sendSigned returns a response with the status 200. path follows the bucket.
 func (b *Bucket) sendSigned(ctx context.Context, method, path, query string, body []byte) (*http.Response, error) {
 	return sendRequest(ctx, b, func(target *endpoint) (*http.Response, error) {

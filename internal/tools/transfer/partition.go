@@ -3,13 +3,13 @@ package transfer
 import (
 	"fmt"
 	"iter"
-	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/tools/s3client"
+	"stripeseal/internal/transport/protocol"
 )
 
 // Partition is the keys that one of several processes copies. Only a key's name decides its partition,
@@ -24,13 +24,11 @@ type Partition struct {
 
 // UnmarshalText parses NUMBER/COUNT, where NUMBER counts from 1.
 func (p *Partition) UnmarshalText(text []byte) error {
-	numberText, countText, _ := strings.Cut(string(text), "/")
-	number, numberError := strconv.Atoi(numberText)
-	count, countError := strconv.Atoi(countText)
-	if numberError != nil || countError != nil || number < 1 || number > count {
+	index, count, isValid := protocol.ParsePartition(string(text))
+	if !isValid {
 		return fmt.Errorf("partition %q is invalid; expected NUMBER/COUNT, with NUMBER from 1 to COUNT", text)
 	}
-	p.Index, p.Count = number-1, count
+	p.Index, p.Count = index, count
 	return nil
 }
 
