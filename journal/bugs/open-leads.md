@@ -1,6 +1,7 @@
 # Leads that testers had no time for
 
-Each section is one tester's list, a model's, as it stood when that tester stopped. Most are from reading only, and later fixes have closed some.
+Each section is one tester's list, a model's, as it stood when that tester stopped. Most are from reading only.
+Those that are known to be fixed have moved to [Closed](#closed), by a comparison with the journal and the commits, and not by new runs. Later fixes may have closed others.
 
 ## connectors
 
@@ -14,7 +15,6 @@ Not run: PAX members from 8 GiB; network partitions; nginx and HAProxy; the AWS 
 - A purge logged "cannot remove names from the audit log ... condition failed" once, just after a node was killed. The next purge completed.
 
 ### Only read
-- `writeDirect`: `recordRequest` reads attributes after `rpc.RecycleBody` (audit only).
 - `FindMiddleKey` may rescan the index every 0.5 s while no split can be reserved.
 
 ### Not covered
@@ -83,26 +83,14 @@ Not run: full SSDs, purges on them, the label copy of raw devices, mixed release
 From several testers and fixers, all models. They are from reading, unless a line says "seen".
 
 Possible loss or wrong answer:
-- A pending child that never imported answers "not found". A forced recovery could continue from such a copy if the parent's best copy is on a v2 node, and the parent would forward reads to it.
-- While the write budget limits a shard to one seal at a time, an early seal writes only its first stripe (`startSeals`).
-- `removedUploads` compares a parent's term with its child's.
-- Two nodes off and one blank machine can hide a 1+2 checkpoint head. Draining or removing nodes on a minority's side restores its lease. A recovery reads no map from set-aside state.
 - A fenced control leader of an earlier release keeps serving behind a partition.
-- A tar upload's batch boundary depends on the gateway's MIME table, so `resolve-ticket` on another machine might derive other request IDs.
-- `sendInParts` after a partial success and a wrong-shard error: no run had a split there.
-- Resent bucket changes and aborts behind a proxy. A node clock over 12% fast, or a gain or pause that no two peers show.
 - Seen in three history runs: `live_bytes` 0.3 to 2.8 MB above the listing, probably abandoned uploads. It was exact in the run that waited 6 minutes.
 
 Hangs and refusals:
-- Seen once: one bad region and concurrent readers failed a whole disk, because `checkReadError` counts each merged read.
-- Seen with v2 nodes: purges took up to 90 s, and one exited with 1. `firstFailureAt` is never reset, so two transient failures 20 s apart end a purge.
-- Seen: at 1 Mbit/s or less, a PutBatch whose leader is killed takes about three more transfer times. A Python put of 8 MiB at 120 KB/s raises `UnknownOutcomeError` at the default timeout.
-- Seen: a repeated `export` exits with 1 if a key has changed between file and directory.
-- `findSpareNode` always picks the first eligible node, even if it refuses. From 85% full, shared compaction can choose an unreadable segment again.
+- Seen with v2 nodes: purges took up to 90 s.
+- Seen: at 1 Mbit/s or less, a PutBatch whose leader is killed takes about three more transfer times.
 - A shard with over 98,304 segments and random keys splits into many small children. An oversized split that an earlier release has reserved keeps its range.
-- A disk that is newer than the set-aside state is not relabeled after a readmission. `health` ignores leases. Nodes that join and never start count against the leader's lease.
 - The cancel of a rebalance starts a pending rack repair, and `check-stop --wait` exits at once during one.
-- A refused tar upload keeps its batch memory while the rest is read.
 
 Wear and space:
 - Seen: overwrites of 1 KB/s wrote 12x for 40 s, from saved checkpoint credit.
@@ -111,49 +99,33 @@ Wear and space:
 - The ext4 margin may raise the space bound at 16+3 with the smallest chunks.
 
 Tests:
-- `TestManyInterleavedSlidesKeepTheirSegments` is deterministic, but any change can redraw it. In 40 runs with 20 seeds, the dead share was at most 10.8%, and at least 11 were over its limit of 10%.
 - The simulation cannot show a [lock order inversion](cluster/control-leader-deadlock.md), and CI has no check of the order.
 - The tests on processes still only print stalls of over 1.5 s.
 
 ## After 794b715
 
-Closed from the previous section: the pending child's answer, early seals, `removedUploads`, a blank machine beside two nodes that are off, the MIME table, resent bucket changes, `checkReadError`,
-`firstFailureAt`, the slow Python put, the repeated `export`, `findSpareNode`, and a refused tar upload's memory. `sendInParts` is correct, by reading. Unreadable shared segments and the three
-"seen" lines on wear now have expected-to-fail tests.
+From reading, unless a line says "seen". The three "seen" lines on wear above have got expected-to-fail tests.
 
-New, from reading unless a line says "seen":
-- `serveHistory`: a parent that asks its own parent does not check `HasLostTime`.
-- `replaceAttributes` commits on the MD5 alone, so two racing self-copies may both pass `x-amz-copy-source-if-unmodified-since`.
-- A late resent copy still gets 412 for a large object whose signer is over 2 s ahead, and for the ETags of DeleteObjects.
 - Version 2 does not advance the erase number. A raw device that was copied before a purge under it, and put back later, may keep purged data.
 - A disk that is taken out of the configuration is in no purge receipt.
-- A leader with fewer than three caught-up voters reports -1 survivable failures, which `status` prints as "unreadable data".
-- Seen once, at a load average of about 75: `TestClusterCommandsFollowTheContract` got `unavailable` just after one kill. 188 repetitions passed. The cause is unknown: the line above, or an election of over 3 s.
+- Seen once, at a load average of about 75: `TestClusterCommandsFollowTheContract` got `unavailable` just after one kill. 188 repetitions passed. The cause is unknown: [lagging voters](cluster/lagging-voters-called-unreadable-data.md), or an election of over 3 s.
   The test now prints the problems.
-- The refusal of a Version 2 presigned listing of `/BUCKET` was built but not merged, because the case for C1 requires 200 for that URL.
-- A purge waits for two generations of jobs, but an early seal can queue more stripes under the seal limit. Four variants of a simulation found no purged tile left, so a wait for all planned seals was not merged.
-- The audit discard makes a gap after two failed reads, without asking whether the chunks are missing.
-- Not run: a restart, or a rollback to version 2, with a journal above its limit.
+- Not run: a rollback to version 2 with a journal above its limit.
 
 ## After 05024d1
 
-Closed from the earlier sections: racing self-copies, late 412s for large objects and DeleteObjects, the -1 survivable failures, the audit discard's evidence, maps in set-aside state, relabeling after a readmission,
-leases in `health`, nodes that never start, `TestManyInterleavedSlidesKeepTheirSegments`, and a restart with a journal above its limit (it works). `serveHistory` is correct, by reading: a pause there only makes changes seem later.
-
-New, from reading unless a line says "seen".
+From reading, unless a line says "seen".
 
 Possible loss or wrong answer:
-- An idle disk that refuses writes stays `ok` until its next start. A disk with an unrepairable label is failed even while two nodes are down.
+- A disk with an unrepairable label is failed even while two nodes are down.
 - Seen: after a recovery, `health` is `ok` although staged tiles are lost. `unreadable` lists them.
 - Seen: `live_bytes` was 1.5 to 21 MB above the listing at the end of fault runs with open uploads. It became exact in the three runs that waited.
 
 Hangs and refusals:
 - Seen once: after a rollback to version 2 with `journal_size` lowered below the staged bytes, the health stayed `degraded` for 60 s.
 - Seen once: the loss of every SSD just after `node remove` needed a second `recover`.
-- Seen: with one of five SSDs full, clients read that the capacity disks are full.
 - At level 1, the refusal of `recover` for an offline disk comes only with `--yes`.
 - An abandoned read could hold an OpenSSL or resolver lock at a fork.
-- `HasCopy` scans all logged changes of a hot key under a mutex for each write of an SDK.
 
 Wear:
 - Seen: concurrent partitions of `import --delete` can copy each other's multipart objects.
@@ -166,19 +138,14 @@ Never run: a real partition during a forced recovery with the newest refusals.
 From reading, unless a line says "seen". None has a test.
 
 Possible loss or wrong answer:
-- A long stop of a leader's clock still hides a prefix delete that the catalog's leader has forgotten. A leader of version 2 does not make an import wait for accepted writes.
-- Behind a resending proxy, Python's `UnavailableError` for a full cluster may hide the first copy's effect.
+- A leader of version 2 does not make an import wait for accepted writes.
 - A second recovery, from a checkpoint, skips a search that the first left unfinished. A healthy parent may free a segment between its recovered child's search and the reconciliation; one run lost nothing.
   Chains of references may be deeper than the two passes of `AssertReferences`. A salvage on a full cluster stages tiles, which a later recovery from a stopped survivor lacks.
-- On a full cluster, the audit gap of a recovery may exist only in memory. A purge of a restored copy of a capacity file with over 4,096 holes was not tested.
-- Seen: with reloaded loaders, a second `fit` of one trainer repeats or skips batches. With `limit_train_batches` too, `set_epoch` in `on_train_epoch_end` makes a resumed run differ.
-  So does one `TileLoader` for both training and validation, with `val_check_interval` and `limit_train_batches`.
 - Seen: `live_bytes` was up to 73 MB above the listing after faults, and exact after 5 minutes in the one run that waited.
 
 Hangs and refusals:
 - Seen: `TestCheckpointOfDeletesLeavesRoomForCompaction` fails with 5 of 17 other seeds. That is the known hang on disks without room for a compaction.
 - Seen: on nearly full file systems, a repair after two lost nodes and a drain each were unfinished after 90 s. `full_shard_count` drops to 0 now and then.
-- Seen: after a recovery that had interrupted a large put, the health was `unavailable` for at least 480 s.
 - Seen: a purge of tiny tiles with long keys on full 16 MiB disks failed or waited in 4 of 4 runs, also on e5ba713.
 - Seen: with five nodes at 92% and five empty ones, `check-stop` calls the stop of an empty one safe, and puts are refused 1,200 later. Before 06792c4 it warned.
 - A destination that is briefly 90% full ends the automatic rack repair without rack redundancy.
@@ -187,8 +154,6 @@ Hangs and refusals:
 
 ## Leads on recovery, control and audit, after 6ff2f6d9
 
-Closed: the audit of a recycled body, a minority's drain or removal, a recovery's audit gap, and the health after an interrupted large put.
-
 Read again, and left because they lose nothing and give no wrong answer: a second `recover` after `node remove`, a purge that fails once on a condition or beside a large map, and the `denied`
 record of an early Head, which was in fact denied. Health `ok` beside lost staged tiles is a stated limit: reads fail, and `unreadable` lists them.
 
@@ -196,7 +161,6 @@ record of an early Head, which was in fact denied. Health `ok` beside lost stage
 
 Lost writes or wrong answers:
 
-- A clock that stops and then gains still lets an abandoned write through. [A prototype](../decisions/clock-confirmation.md) exists.
 - A delete in the same slide can refuse a write that outlasts the write history.
 - K7's two leads have no test. The unification of rack labels has no random seeds and no planted bug.
 - An old SSD copy may make a recovery keep level 2 after a finalization. `upgrade finalize` should repair that, but this is untested.
@@ -216,7 +180,7 @@ Not done:
 - The single write-budget ledger. The shard's ledger is replicated state of level 2.
 - The removal of adoption, which needs a finalization that requires a checkpoint of every shard.
 - CBOR for existing messages, which would need two codecs while version 2.1 is supported. `UploadQuery` is still an empty scan.
-- Simulation seeds that draw small limits for history records. A linter rule for the word list and the line length.
+- A linter rule for the line length.
 
 [This patch](../measurements/history-checker-level-3.patch) adds SDK retries and upgrades to the independent history checker.
 
@@ -226,16 +190,45 @@ Not done:
 - From reading: the verified time follows a slow slew in full, and a fast one by only 0.05%. Repeated slews in both directions may thus pause expiry. That loses nothing.
 - Seen once by the slide index's author, with the index off: in seed 152 of `TestRandomFaults`, `status` claimed two survivable failures with four control replicas.
 - A recovery with an SSD copy from before the finalization kept level 3, in one run. A loss before the map's next checkpoint was not tried.
-- Seen: `bucket set --quota 0.4B` removes the quota, and prints that.
-- The checker's reader of the change feed requires events only for puts, and not for deletes.
 
-## Failures at 9d76202f that later schedules hide
-
-None was diagnosed or fixed. Each repeats at that commit.
-
-- The full-cluster tests are [traced](space/repair-backoff-blocks-compaction.md).
-- `TestSlowNodeIsNamedAndAvoided`: a flapping node is avoided, but labelled slow.
+## A CI run that hung
 
 A CI run of 2d407968 hung for 90 minutes, in a step that its output did not name: one of the Python, module, client, browser or deployment tests.
 17 further Python runs and 18 runs of module, client and deployment steps did not repeat it. Steps now have a timeout, and a hung Python test prints its stacks.
-`bucket set --quota 0.4B` rounds to no quota.
+
+## Closed
+
+| Lead | Closed by |
+|---|---|
+| A pending child answered "not found" | [Its fix](cluster/empty-child-answers-reads.md) |
+| An early seal wrote only its first stripe | [Its fix](space/early-seal-writes-one-stripe.md) |
+| `removedUploads` compared a parent's term with its child's | [Its fix](cluster/child-takes-parents-term-for-its-own.md) |
+| A blank machine beside two nodes that are off hid a checkpoint | [Its fix](recovery/recovery-misses-hidden-checkpoint.md) |
+| A recovery read no map from set-aside state | [Its fix](recovery/recovery-ignores-set-aside-maps.md) |
+| A minority restored its lease by a drain or a removal | e56c12a1 |
+| A tar upload's request IDs depended on the MIME table | [Its fix](write-ordering/ticket-depends-on-mime-table.md) |
+| A clock that stops, gains or runs fast let an abandoned write through, or hid a prefix delete | [Clock samples after each event](../decisions/clock-confirmation.md), and [the catalog's fix](write-ordering/long-clock-stop-hides-prefix-delete.md) |
+| Racing self-copies | [Its fix](write-ordering/racing-self-copies.md) |
+| `HasCopy` scanned all logged changes of a key | The [write history](../decisions/write-history.md) has replaced that function. |
+| `findSpareNode` always chose the same node | [Its fix](cluster/repair-move-repeats-refusing-node.md) |
+| Shared compaction chose an unreadable segment again | [Its fix](cluster/unreadable-shared-segments.md) |
+| `health` ignored leases; nodes that never start ended them | [Two](cluster/health-ignores-leases.md) [fixes](cluster/unstarted-nodes-end-leases.md) |
+| -1 survivable failures | [Its fix](cluster/lagging-voters-called-unreadable-data.md) |
+| The audit discard acted without evidence | [Its fix](audit/audit-discard-without-evidence.md) |
+| A recovery's audit gap was only in memory; the health stayed `unavailable` after an interrupted large put | [Their fix](recovery/lost-uploads-and-audit-gap.md) |
+| A Version 2 URL listed a bucket | 7d64bb77 |
+| A purge did not wait for all planned seals, or missed data in a file with many holes | Both are fixed, and in the changelog. 7ddea08c tests the second. |
+| An idle disk that refuses writes stayed `ok` | fdeffa94 |
+| A full SSD was reported as full capacity disks | [Its fix](space/full-ssd-reported-as-full-disks.md) |
+| Python's "cluster is full" hid a resent write | [Its fix](python/python-full-hides-applied-write.md) |
+| Lightning repeated or skipped batches after a reload or a second `fit` | 4d6e7b17 |
+| A repeated `export` failed after a key had changed between file and directory | [Its fix](transfer/export-blocked-by-empty-directory.md) |
+| No seed drew small limits for history records; no linter had the word list | 5c767cd7; 80ce7c51 |
+| `bucket set --quota 0.4B` removed the quota | a83ada11 |
+| The feed's checker required no event of a delete | `selectCertainChanges` requires one if the key certainly existed. |
+| The full-cluster tests failed at 9d76202f | [Their fix](space/repair-backoff-blocks-compaction.md) |
+| A flapping node was labelled slow at 9d76202f | d72f43e2 |
+
+Their fixers also reported these as closed: the audit of a recycled body, resent bucket changes, `checkReadError`, `firstFailureAt`, a slow Python put, a refused tar upload's memory,
+late 412s for large objects and DeleteObjects, relabeling after a readmission, and `TestManyInterleavedSlidesKeepTheirSegments`. A restart with a journal above its limit works.
+`sendInParts` and `serveHistory` are correct, by reading: a pause in the latter only makes changes seem later.

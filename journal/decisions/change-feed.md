@@ -54,3 +54,4 @@ The log can also have a stale `changed` after the listing's `completed`, so `pre
 - Deleting an indexed block of a part without partitions, or purging a key, can report its whole directory.
 - The migration to slide records does not recognize an existing `slides/0017/_SUCCESS`.
 - No test reads the feed through a proxy.
+- `tile.IsCompletionMarker` does not know the marker of a numbered directory, such as `slides/0017/_SUCCESS`. By reading, a tar upload with `complete=true` therefore stores it in the archive's order, and not last.

@@ -1,9 +1,12 @@
-# Work that is written but not merged
+# Prototypes that missed a merge
 
-API errors stalled the second session, so these missed its last merge. Each is a patch in journal/prototypes, whose first line names its base commit.
-Apply it there with `git apply`, rebase, finish it, and delete the patch. None has passed the full CI.
+API errors stalled the second session, so several large changes missed its last merge, and were kept as patches in journal/prototypes.
+The third session merged the work of all of them, and none is left.
 
-| Patch | Has | Known state |
+| Prototype | The commit that removed its patch | Entry |
 |---|---|---|
-| `clock-confirmation.patch` | The fix of [K11](clock-confirmation.md), which must precede speed work | The five earlier failures are gone. The last full simulation failed `TestPutsInTheBacklogOfALeaderSucceed` and `TestRestartDoesNotReadTheIndex`; the patch has later changes. It conflicts with the gateway's admission. |
-| `change-feed.patch` | Completion, the change feed and its Go iterator | An independent check of an earlier form got all 108,482 puts through faults. |
+| Confirmation of clocks | 62a84365 | [Which clocks may date a change](clock-confirmation.md) |
+| Completion and the change feed | 3c12b4a5 | [Change feed](change-feed.md) |
+| The upload command | a76ac880 | [Upload from a scanner](scanner-upload.md) |
+| Sector stamps | a0f07b33 | [Sector stamps](sector-stamps.md) |
+| Copies of slot tables | b4578263 | [The copy of a slot table](slot-table-copy.md) |
