@@ -12,10 +12,12 @@ import json
 import os
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import time
 import urllib.parse
+import urllib.request
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -112,6 +114,11 @@ def create_client(endpoint: str, timeout: float = 30, attempt_count: int = 1) ->
     return get_session().create_client("s3", endpoint_url=endpoint, config=config)
 
 
+def sign_request(request: Any) -> None:
+    secret = credentials.Credentials(os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"])
+    auth.S3SigV4Auth(secret, "s3", "us-east-1").add_auth(request)
+
+
 async def read_tile(client: Any, key: str) -> bytes | None:
     try:
         return bytes(await (await client.get_object(Bucket=BUCKET, Key=key))["Body"].read())
@@ -165,7 +172,6 @@ async def check_batch_delete_by_fetch(other: Any, route: str, endpoint: str) -> 
     body = "<Delete>" + "".join(f"<Object><Key>{key}</Key></Object>" for key in keys) + "</Delete>"
     headers = {"Content-MD5": base64.b64encode(hashlib.md5(body.encode()).digest()).decode()}
     request = awsrequest.AWSRequest("POST", f"{endpoint}/{BUCKET}?delete", headers, body.encode())
-    secret = credentials.Credentials(os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"])
     environment = {**os.environ, "NODE_EXTRA_CA_CERTS": os.environ.get("AWS_CA_BUNDLE", "")}
     command = ["node", "--input-type=module", "--eval", FETCH_SCRIPT]
     node = await asyncio.create_subprocess_exec(
@@ -175,11 +181,36 @@ async def check_batch_delete_by_fetch(other: Any, route: str, endpoint: str) -> 
     # A request that is signed before Node.js has started would be a late write.
     assert await asyncio.wait_for(node.stdout.readline(), 30) == b"ready\n"
     await asyncio.gather(*(other.put_object(Bucket=BUCKET, Key=key, Body=b"tile") for key in keys))
-    auth.S3SigV4Auth(secret, "s3", "us-east-1").add_auth(request)
+    sign_request(request)
     arguments = json.dumps([request.url, {"method": "POST", "headers": dict(request.headers), "body": body}])
     output, _ = await asyncio.wait_for(node.communicate(arguments.encode()), 30)
     assert node.returncode == 0, (route, output)
     assert output.count(b"<Deleted>") == SLIDE_COUNT, (route, output)
+
+
+def read_changes(endpoint: str, **parameters: str) -> Any:
+    query = urllib.parse.urlencode({"changes": "", **parameters})
+    request = awsrequest.AWSRequest("GET", f"{endpoint}/{BUCKET}?{query}")
+    sign_request(request)
+    context = ssl.create_default_context(cafile=os.environ.get("AWS_CA_BUNDLE"))
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+    with opener.open(urllib.request.Request(request.url, headers=dict(request.headers)), timeout=90) as response:
+        assert response.headers["Cache-Control"] == "no-store", (endpoint, response.headers)
+        return json.load(response)
+
+
+async def check_change_feed(other: Any, route: str, endpoint: str) -> None:
+    """An idle wait ends with an empty page, and a waiting reader gets the completion of a slide."""
+    slide = f"{route}-feed_files/"
+    cursor = read_changes(endpoint, prefix=slide, cursor="now")["cursor"]
+    idle_page = read_changes(endpoint, prefix=slide, cursor=cursor, wait="0.5")
+    assert not idle_page["changes"], (route, idle_page)
+    next_page = asyncio.create_task(
+        asyncio.to_thread(read_changes, endpoint, prefix=slide, cursor=idle_page["cursor"], wait="50")
+    )
+    await other.put_object(Bucket=BUCKET, Key=f"{slide}_SUCCESS", Body=b"")
+    page = await next_page
+    assert {(change["slide"], change["event"]) for change in page["changes"]} == {(slide, "completed")}, (route, page)
 
 
 async def run_checks(routes: dict[str, str], process_id: int) -> None:
@@ -189,6 +220,7 @@ async def run_checks(routes: dict[str, str], process_id: int) -> None:
         for route, endpoint in routes.items():
             await check_rapid_overwrites(endpoint)
             await check_batch_delete_by_fetch(other, route, endpoint)
+            await check_change_feed(other, route, endpoint)
         for timeout in (0.5, 2.0):
             await check_abandoned_writes(other, routes, process_id, timeout)
         for entry in (await other.list_objects_v2(Bucket=BUCKET))["Contents"]:
