@@ -75,6 +75,7 @@ func (s *Service) addHandlers() {
 	handle(s, rpc.MethodImport, getLeader, (*leader).serveImport)
 	handle(s, rpc.MethodGetLayouts, getLeader, (*leader).getLayouts)
 	handle(s, rpc.MethodCompactShared, getLeader, serveSharedCompaction)
+	handle(s, rpc.MethodTakeBudget, getLeader, serveBudgetRequest)
 	handle(s, rpc.MethodRefreshLayouts, getLeader, serveLayoutRefresh)
 	handle(s, rpc.MethodUnregister, getLeader, (*leader).serveUnregister)
 	handle(s, rpc.MethodAttribution, getLeader, (*leader).serveAttribution)

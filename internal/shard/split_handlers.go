@@ -82,6 +82,11 @@ func serveSharedCompaction(l *leader, _ caller, request *jobs.SharedCompactionRe
 	return l.jobs.CompactShared(request)
 }
 
+// serveBudgetRequest serves MethodTakeBudget.
+func serveBudgetRequest(l *leader, _ caller, request *jobs.BudgetBytes) (codec.Encodable, error) {
+	return l.jobs.GrantBudget(*request)
+}
+
 // layoutList is the response of MethodGetLayouts.
 type layoutList []*segment.Layout
 

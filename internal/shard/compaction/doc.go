@@ -11,7 +11,7 @@
 //
 // A ClusterBudget limits each turnover of the whole cluster to 1.84, or to 1.9 for rule 2 from T/2.
 // It gives way only once the load has stopped, since the turnover would then never end. Overdue
-// segments may then spend the balance of all time.
+// segments may then spend the balance of all time, and the surplus of other shards.
 //
 // # Reclaim bound
 //

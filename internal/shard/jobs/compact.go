@@ -98,7 +98,11 @@ func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment,
 	conditions.BudgetBytes, conditions.Cluster = totals.GetCompactionBudget()-c.reservedBytes, c.node.Budget.getAvailable()
 	conditions.BalanceBytes = totals.Ledger.GetBalance() - c.reservedBytes
 	conditions.Cluster.IsLoadStopped = c.node.Budget.isLoadStopped()
-	indexes, cause := compaction.Choose(c.listCandidates(segments), conditions)
+	candidates := c.listCandidates(segments)
+	indexes, cause := compaction.Choose(candidates, conditions)
+	if len(indexes) == 0 {
+		c.scheduleBudgetTransfer(clusterMap, compaction.GetShortfall(candidates, conditions))
+	}
 	victims := make([]*state.Segment, len(indexes))
 	for position, index := range indexes {
 		victims[position] = segments[index]

@@ -46,6 +46,7 @@ const (
 	jobSlideIndex
 	jobHistoryExpiry
 	jobVersionExpiry
+	jobBudgetTransfer
 	jobKindCount
 )
 
@@ -82,6 +83,7 @@ var jobRules = [jobKindCount]struct {
 
 	jobCheckpointSizing: {"checkpoint sizing", 1, nil},
 	jobSharedCompaction: {"shared compaction", 1, nil},
+	jobBudgetTransfer:   {"budget transfer", 1, nil},
 	jobAdoption:         {"adoption", 1, nil},
 	// A child takes over the partitions and tombstones, and a step would write a purged name to the journal again.
 	jobHistoryExpiry: {"history expiry", 1, []jobKind{jobSplit}},

@@ -59,6 +59,7 @@ func listSampleOperations() []Operation {
 			Bucket: "bucket", HasOrigin: true, Versioning: &Versioning{ID: tileindex.NewVersionID(0, 2, 9), Holders: []string{tileindex.NewVersionID(0, 2, 8, 0)}},
 			Mutations: []protocol.Mutation{{Kind: protocol.MutationPut, Key: "slide/1/0_0", IsBackdated: true, Info: tile.Info{Size: 9000, ModifiedAt: 1}}},
 		},
+		&TransferBudgetOperation{Bytes: 9000, IsDonor: true},
 		&RemoveVersionsOperation{Keys: []tile.RoutingKey{tile.NewVersionKey(key, tileindex.NewVersionID(0, 2, 8, 0))}, Time: 5},
 		&PrefixDeleteOperation{Key: tile.NewCatalogKey("bucket", "slide/")},
 		&LoseOperation{Tiles: RelocateOperation{Moves: []Move{{Key: key, Source: tileindex.Location{PayloadIndex: 4}}}}},

@@ -47,6 +47,7 @@ const (
 	feedKind             = 95
 	versionedWriteKind   = 110
 	removeVersionsKind   = 111
+	transferBudgetKind   = 120
 )
 
 // ReadOperation reads what Operation.Append wrote.
@@ -102,6 +103,8 @@ func ReadOperation(reader *wire.Reader) Operation {
 		return &MapVersionOperation{Version: reader.Uvarint()}
 	case inheritBudgetKind:
 		return readInheritBudgetOperation(reader)
+	case transferBudgetKind:
+		return readTransferBudgetOperation(reader)
 	case growReferencesKind:
 		return &GrowReferencesOperation{References: codec.ReadSlice(reader, ReadSegmentReference)}
 	}

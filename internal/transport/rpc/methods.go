@@ -134,6 +134,7 @@ const (
 	MethodReadHistory        = Method(160) // served by any replica
 
 	MethodGetReferencedDigest = Method(290)
+	MethodTakeBudget          = Method(295)
 
 	// The change feed. The messages are in package feed.
 	MethodAppendChanges     = Method(280)
