@@ -37,7 +37,7 @@ func TestPurgeOfSharedSegmentsInAFullClusterCompletes(t *testing.T) {
 // With small chunks, the stripes of the shards' parts must not add up to more than the purge frees.
 func TestPurgeMergesThePartsOfSharedSegments(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 1, 1, func(t *testing.T, seed uint64) { checkPurgeOfSharedSegments(t, seed, 1, 0.05) })
+	runSeeds(t, 1, 1, func(t *testing.T, seed uint64) { checkPurgeOfSharedSegments(t, seed, 1, 0.02) })
 }
 
 // checkPurgeOfSharedSegments multiplies the sizes of disks, chunks and tiles by scale.
