@@ -32,14 +32,14 @@ func (s *slide) checkDeepZoom(files fileIndex) error {
 		return fmt.Errorf("%w: %q lacks Format, TileSize, Width or Height", errNoDescriptor, s.getDescriptorKey())
 	}
 	for level := bits.Len(uint(max(width, height) - 1)); level >= 0; level-- {
-		for row := range countTiles(height, image.TileSize) {
-			for column := range countTiles(width, image.TileSize) {
+		for row := range divideRoundingUp(height, image.TileSize) {
+			for column := range divideRoundingUp(width, image.TileSize) {
 				if err := files.requireFile(fmt.Sprintf("%s%d/%d_%d.%s", s.name, level, column, row, image.Format)); err != nil {
 					return err
 				}
 			}
 		}
-		width, height = countTiles(width, 2), countTiles(height, 2)
+		width, height = divideRoundingUp(width, 2), divideRoundingUp(height, 2)
 	}
 	if !slices.Contains(checkedFormats, strings.ToLower(image.Format)) {
 		return fmt.Errorf("%w: the end of a tile of the format %q cannot be recognized", errNoDescriptor, image.Format)

@@ -131,5 +131,7 @@ func (i fileIndex) readDescriptor(key string, unmarshal func([]byte, any) error,
 	return nil
 }
 
-// countTiles returns the number of tiles that cover length pixels.
-func countTiles(length, tileLength int) int { return length/tileLength + min(length%tileLength, 1) }
+// divideRoundingUp returns the number of tiles or parts of partLength that cover length.
+func divideRoundingUp(length, partLength int) int {
+	return length/partLength + min(length%partLength, 1)
+}

@@ -29,10 +29,10 @@ func (f *file) visitParts(parent context.Context, visit func(ctx context.Context
 	}
 	defer input.Close()
 	partSize := minPartSize
-	for countTiles(int(f.size), partSize) > maxPartCount {
+	for divideRoundingUp(int(f.size), partSize) > maxPartCount {
 		partSize *= 2
 	}
-	digests := make([][]byte, countTiles(int(f.size), partSize))
+	digests := make([][]byte, divideRoundingUp(int(f.size), partSize))
 	tasks, ctx := errgroup.WithContext(parent)
 	tasks.SetLimit(requestConcurrency)
 	for index := 0; index < len(digests) && ctx.Err() == nil; index++ {
@@ -68,7 +68,7 @@ func (u *uploader) sendLargeFile(ctx context.Context, large *file) error {
 	if err != nil {
 		upload.AbortUpload(ctx)
 	}
-	if large.slide.failure.Load() != nil {
+	if large.slide.getError() != nil {
 		err = nil
 	}
 	return err

@@ -146,7 +146,7 @@ func (m *zarrMetadata) requireChunks(files fileIndex, directory string) error {
 		if axis == len(m.Shape) {
 			return files.requireFile(strings.TrimSuffix(prefix, separator))
 		}
-		for index := range countTiles(m.Shape[axis], chunkShape[axis]) {
+		for index := range divideRoundingUp(m.Shape[axis], chunkShape[axis]) {
 			if err := requireAxis(prefix+strconv.Itoa(index)+separator, axis+1); err != nil {
 				return err
 			}
