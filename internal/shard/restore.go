@@ -108,6 +108,12 @@ func (w restorer) restoreSlice(
 	if err != nil {
 		return nil, none, err
 	}
+	// The versions that pass the following check then still exist when the write is applied.
+	resumeExpiry, err := w.jobs.PauseVersionExpiry()
+	if err != nil {
+		return nil, none, err
+	}
+	defer resumeExpiry()
 	holds, err := w.checkRestorable(sender, request)
 	if err != nil {
 		return nil, none, err

@@ -182,8 +182,10 @@ func (w restorer) planRestore(sender caller, plan *restorePlan) error {
 	return cmp.Or(err, w.markLostStates(plan.steps))
 }
 
-// markLostStates sets IsLost for the contents that their stripes can no longer decode.
+// markLostStates sets IsLost for the contents that their stripes can no longer decode. While a node is away, its chunks may
+// return, so the tiles are restored, and are as unreadable as live ones until then.
 func (w restorer) markLostStates(steps []restoreStep) error {
+	clusterMap := w.term.Maps.GetMap()
 	items := make([]protocol.Item, len(steps))
 	for index := range steps {
 		if past := &steps[index].past; past.Location.IsSealed() {
@@ -191,6 +193,12 @@ func (w restorer) markLostStates(steps []restoreStep) error {
 		}
 	}
 	err := w.jobs.MarkLostItems(items)
+	isAway := func(node clustermap.Node) bool {
+		return node.State != clustermap.NodeUp && node.State != clustermap.NodeRemoved
+	}
+	if slices.ContainsFunc(clusterMap.Nodes, isAway) || slices.ContainsFunc(w.term.Maps.GetMap().Nodes, isAway) {
+		return err
+	}
 	for index := range items {
 		steps[index].past.IsLost = steps[index].past.IsLost || items[index].IsLost()
 	}

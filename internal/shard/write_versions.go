@@ -44,11 +44,40 @@ func (w *tileWriter) prepareWrite(write *state.WriteOperation, precondition *seq
 		}
 	}
 	slices.Sort(keys)
+	if !write.IsRestore() {
+		if err := checkExpansionSpace(w, keys); err != nil {
+			return err
+		}
+	}
 	_, err := leadership.RunWhileLeading(w.term, func() (struct{}, error) {
 		records, err := w.jobs.Details.Expand(keys, caller{clusterMap: w.term.Maps.GetMap()}.getDetailsAccess())
 		return struct{}{}, w.ignoreLostDetails(records, err)
 	})
 	return err
+}
+
+// restoreSpaceFactor is the SSD space that a restore may take, in units of state.VersionTotals.EntryBytes: the live
+// entry, its alias, and what the store has not reclaimed yet.
+const restoreSpaceFactor = 3
+
+// checkExpansionSpace refuses a change of indexed tiles among keys, unless this node's SSD could then still take the
+// restore of all its retained tiles. Their versions are 15 times as large as their blocks.
+func checkExpansionSpace(w *tileWriter, keys []tile.RoutingKey) error {
+	var requiredSize int64
+	for _, view := range w.service.listViews() {
+		view.RLock()
+		requiredSize += restoreSpaceFactor * view.GetTotals().Versions.EntryBytes
+		view.RUnlock()
+	}
+	if w.term.Replica.GetSpareSSDSize() >= requiredSize && w.term.Replica.HasSSDSpace() {
+		return nil
+	}
+	records, err := w.jobs.Details.ReadRecords(keys)
+	if err != nil || !slices.ContainsFunc(records, func(record tileindex.Record) bool { return record.Entry.IsIndexed() }) {
+		return err
+	}
+	return protocol.NewError(protocol.StatusFull, "the SSDs of shard %d have no space to retain more deleted or overwritten tiles; "+
+		"restore or purge the retained ones, or wait for the end of their undelete period", w.term.ID)
 }
 
 // ignoreLostDetails returns err, unless it says only that the details of some records are lost permanently. Such

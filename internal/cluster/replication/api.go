@@ -166,6 +166,8 @@ type Replica interface {
 	GetStatus() Status
 	// HasSSDSpace reports whether a quorum of voters has space for a larger index. It takes no lock.
 	HasSSDSpace() bool
+	// GetSpareSSDSize returns the bytes by which the index may grow before this node's SSD is nearly full.
+	GetSpareSSDSize() int64
 	// CheckIndexBacklogs returns ErrOverloaded while uploads should wait for the index of a member. It takes no lock.
 	CheckIndexBacklogs() error
 	// ApplyDeferred starts the apply of the committed entries, which a follower defers for up to half a second. It takes no lock.

@@ -24,6 +24,9 @@ func (r *replica) HasSSDSpace() bool {
 	return clustermap.VoterCount-fullCount >= clustermap.QuorumSize
 }
 
+// GetSpareSSDSize implements Replica.
+func (r *replica) GetSpareSSDSize() int64 { return r.host.journal.GetUsage().SpareSize }
+
 // handOverIfSSDIsFull moves the leadership to a voter whose SSD has space, since the leader's index may stall.
 func (r *replica) handOverIfSSDIsFull(tick int64) {
 	if !r.host.getSpace().isSSDNearlyFull() {

@@ -120,7 +120,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	j.Splitter = &Splitter{environment: e, sealer: j.Sealer, load: loadTracker{limit: node.splitLoad, windowStart: term.Now()}}
 	j.slides = &slideMaintainer{environment: e, unbalanced: map[tile.RoutingKey]struct{}{}}
 	e.Details, j.SlideIndexer = details.NewSource(term), newSlideIndexer(e)
-	j.versions = &versionExpirer{environment: e}
+	j.versions = &versionExpirer{environment: e, lock: sched.NewSemaphore(term.Scheduler, maxRestoreCount)}
 	j.Purger = &Purger{
 		environment: e, reclaimer: j.Reclaimer, splitter: j.Splitter, sealer: j.Sealer, checkpointer: j.Checkpointer,
 		requests: map[protocol.RequestID]*purgeProgress{},

@@ -1,16 +1,19 @@
 package jobs
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"stripeseal/internal/base/admission"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (
@@ -20,12 +23,16 @@ const (
 	removedVersionCount, removedVersionBytes = 1024, 256 << 10
 	// visitedVersionCount bounds the versions that one read of the index examines.
 	visitedVersionCount = 64 * removedVersionCount
+	// maxRestoreCount bounds the slices of restores that a shard commits at a time.
+	maxRestoreCount = 1024
 )
 
 // versionExpirer removes the versions that are older than the undelete period of their bucket. The runner's lock guards
 // its fields.
 type versionExpirer struct {
 	*environment
+	// lock is held wholly during a removal, and by one unit for each PauseVersionExpiry. It needs no other lock.
+	lock *sched.Semaphore
 	// sweep is nil between two sweeps.
 	sweep *versionSweep
 	// sweptAt is the start of the last sweep, or 0.
@@ -84,13 +91,29 @@ func (x *versionExpirer) advanceSweep(sweep *versionSweep) (err error) {
 		return isUnused || version.LatestAt < sweep.now.GetCutoff(period).UnixMilli(), ""
 	})
 	if err == nil && len(removal.Keys) > 0 {
-		err = x.term.CommitWithRetry(removal, nil)
+		err = x.commitRemoval(removal)
 	}
 	if err != nil {
 		return err
 	}
 	sweep.from, sweep.isFinished = next, next == ""
 	return x.term.Sleep(x.term.Governor.Reserve(admission.Delete, int64(len(removal.Keys))))
+}
+
+func (x *versionExpirer) commitRemoval(removal *state.RemoveVersionsOperation) error {
+	if !x.lock.Acquire(context.Background(), maxRestoreCount, sequencer.AdmissionTimeout/2) {
+		return errors.New("a restore is still being committed")
+	}
+	defer x.lock.Release(maxRestoreCount)
+	return x.term.CommitWithRetry(removal, nil)
+}
+
+// PauseVersionExpiry keeps any version from expiring until resume is called.
+func (j *Set) PauseVersionExpiry() (resume func(), err error) {
+	if !j.versions.lock.Acquire(context.Background(), 1, sequencer.AdmissionTimeout) {
+		return nil, protocol.NewError(protocol.StatusOverloaded, "shard %d is still removing expired versions", j.term.ID)
+	}
+	return func() { j.versions.lock.Release(1) }, nil
 }
 
 // versionSelector decides on a version of the tile key. Unless skipTo is empty, no tile below it has a selected one.

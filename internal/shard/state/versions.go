@@ -13,10 +13,15 @@ import (
 // This file creates, restores and removes the versions of tileindex/version.go. They need feature level 3. The content
 // of a retained tile stays live in its payload or segment, and each version counts in Totals.TileCount.
 
+// fixedVersionSize is about the size of a version without its key and attributes.
+const fixedVersionSize = 64
+
 // VersionTotals sums up the versions of a shard.
 type VersionTotals struct {
 	// Count is all versions, TileCount the retained tiles, and Bytes their size. A large object has its whole size.
 	Count, TileCount, Bytes int64
+	// EntryBytes is about the uncompressed size of the records of the retained tiles.
+	EntryBytes int64
 }
 
 // addRecords is called with sign -1 before the operations change records, and with 1 afterwards.
@@ -26,17 +31,19 @@ func (t *VersionTotals) addRecords(records []tileindex.Record, sign int64) {
 			t.Count += sign
 			if record.Version.Kind == tileindex.VersionTile {
 				t.TileCount, t.Bytes = t.TileCount+sign, t.Bytes+sign*int64(record.Entry.Info.GetObjectSize())
+				t.EntryBytes += sign * int64(fixedVersionSize+len(record.Key)+len(record.Entry.Info.Attributes))
 			}
 		}
 	}
 }
 
 func (t VersionTotals) append(buffer []byte) []byte {
-	return wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(buffer, t.Count), t.TileCount), t.Bytes)
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, t.Count), t.TileCount)
+	return wire.AppendUvarint(wire.AppendUvarint(buffer, t.Bytes), t.EntryBytes)
 }
 
 func readVersionTotals(reader *wire.Reader) VersionTotals {
-	return VersionTotals{int64(reader.Uvarint()), int64(reader.Uvarint()), int64(reader.Uvarint())}
+	return VersionTotals{int64(reader.Uvarint()), int64(reader.Uvarint()), int64(reader.Uvarint()), int64(reader.Uvarint())}
 }
 
 // Versioning is the part of a WriteOperation to a bucket with an undelete period.

@@ -105,6 +105,8 @@ type Usage struct {
 	ExtentSize int64
 	// IsDiskNearlyFull means that the file system has little space beyond the smallest journal.
 	IsDiskNearlyFull bool
+	// SpareSize is the free space of the file system beyond MinFreeSize. It may be negative.
+	SpareSize int64
 	// MinFreeSize is the free space of the file system below which IsDiskNearlyFull becomes true. An idle journal does not query that space.
 	MinFreeSize int64
 	// LonePayloadShare is the share of recent payloads that had a frame to themselves.

@@ -303,7 +303,7 @@ func (j *extentJournal) updateCapacity() error {
 		j.fileSystemCapacity = available - j.config.Capacity/indexSpaceDivisor
 		j.capacity = min(j.config.Capacity, max(j.fileSystemCapacity, minExtentCount*j.config.ExtentSize))
 		j.minFreeSize = j.getDiskReserveSize(space) + unflushedSize - (available - space.Free)
-		j.isDiskNearlyFull = space.Free < j.minFreeSize
+		j.spareSize = space.Free - j.minFreeSize
 	})
 	return nil
 }
@@ -319,7 +319,7 @@ func (j *extentJournal) getDiskReserveSize(space device.Space) int64 {
 }
 
 func (j *extentJournal) isShortOfSpace() bool {
-	return j.capacity < j.config.Capacity || j.isDiskNearlyFull || j.isWriterOutOfSpace || j.isCleanerOutOfSpace
+	return j.capacity < j.config.Capacity || j.spareSize < 0 || j.isWriterOutOfSpace || j.isCleanerOutOfSpace
 }
 
 func (j *extentJournal) hasExtent(matches func(*extent) bool) bool {

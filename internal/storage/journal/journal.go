@@ -124,7 +124,7 @@ type extentJournal struct {
 	capacity            int64
 	fileSystemCapacity  int64
 	minFreeSize         int64
-	isDiskNearlyFull    bool
+	spareSize           int64
 	isWriterOutOfSpace  bool
 	isCleanerOutOfSpace bool
 
@@ -158,7 +158,7 @@ func (j *extentJournal) GetUsage() Usage {
 	usage := Usage{
 		Capacity: j.capacity, Used: j.usedSize + j.queuedSize, LivePayloads: j.livePayloadSize,
 		Queued: j.queuedSize, SinceLogRelease: j.logPinnedSize, ExtentSize: j.config.ExtentSize,
-		IsDiskNearlyFull: j.isDiskNearlyFull, MinFreeSize: j.minFreeSize, FileSystemCapacity: j.fileSystemCapacity,
+		IsDiskNearlyFull: j.spareSize < 0, SpareSize: j.spareSize, MinFreeSize: j.minFreeSize, FileSystemCapacity: j.fileSystemCapacity,
 		LonePayloadShare: float64(j.lonePayloads),
 	}
 	if j.isWriterOutOfSpace {

@@ -115,6 +115,16 @@ func newNote(note string) client.Attributes {
 	return client.Attributes{Metadata: map[string]string{"note": note}}
 }
 
+// newTile is that of the trial, for a content that the purge of the main bucket does not erase.
+func (h *slideHistory) newTile(key string, size int) client.Tile {
+	created := h.trial.newTile(key, size)
+	if value := history.ConvertMD5(*created.MD5); size > 0 {
+		h.contentStarts[value] = h.trial.contentStarts[value]
+		delete(h.trial.contentStarts, value)
+	}
+	return created
+}
+
 func (h *slideHistory) putTiles(ctx context.Context) {
 	var tiles []client.Tile
 	isBackdated := h.drawBool(0.2)
@@ -124,11 +134,7 @@ func (h *slideHistory) putTiles(ctx context.Context) {
 			added.ModifiedAt = time.UnixMilli(1 + h.random.Int64N(1e9))
 		}
 		tiles, h.tiles[key] = append(tiles, added), modelTile{added.Data, note, added.ModifiedAt}
-		if h.writtenBytes += len(added.Data); len(added.Data) > 0 {
-			value := history.ConvertMD5(*added.MD5)
-			h.contentStarts[value] = h.trial.contentStarts[value]
-			delete(h.trial.contentStarts, value)
-		}
+		h.writtenBytes += len(added.Data)
 	}
 	put := choose(h.random, h.sender.client.PutBatch, h.sender.client.Upload)
 	h.repeatCall(ctx, func(ctx context.Context) error { return findResultError(put(ctx, undeleteBucket, tiles)) })
@@ -142,7 +148,7 @@ func findResultError(results []client.Result) (err error) {
 }
 
 func (h *slideHistory) putLargeObject(ctx context.Context) {
-	key, content := h.name+"/scan.tiff", h.newObjectContent(h.sender.client.GetMaxTileSize()+1)
+	key, content := h.name+"/scan.tiff", h.newTile("", h.sender.client.GetMaxTileSize()+1).Data
 	h.tiles[key], h.writtenBytes = modelTile{content: content}, h.writtenBytes+len(content)
 	h.repeatCall(ctx, func(ctx context.Context) error {
 		return getError(h.sender.client.PutObject(ctx, undeleteBucket, newObject(key, content)))
@@ -224,10 +230,6 @@ func (h *slideHistory) restoreSnapshot(ctx context.Context, snapshot slideSnapsh
 		isOld := h.Main.WallTime().Sub(snapshot.takenAt) > h.period-snapshotMargin
 		if isExpired = errors.Is(err, client.ErrInvalid) && isOld; isExpired || h.mayMisdateChanges {
 			return nil
-		}
-		if err == nil && counts.LostCount > 0 {
-			// The chunks of a node count as lost after the repair delay, although it returns.
-			return fmt.Errorf("%w: %d tiles count as lost", client.ErrUnavailable, counts.LostCount)
 		}
 		return err
 	})

@@ -397,3 +397,43 @@ func TestRestoreCompletesNoSlideThatHadChangedAfterItsMarker(t *testing.T) {
 		}
 	})
 }
+
+// The version of an indexed tile takes far more of the SSDs than its block did.
+func TestDeleteOfIndexedTilesLeavesSSDSpaceForTheirRestore(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		const tileCount = 4000
+		tiles := h.newSlide(h.name+"_files", tileCount)
+		for index := range tiles {
+			note := strings.Repeat("n", 1900)
+			tiles[index].Attributes, h.tiles[tiles[index].Key] = newNote(note), modelTile{content: tiles[index].Data, note: note}
+		}
+		h.Require(findResultError(h.sender.client.Upload(background, undeleteBucket, tiles)))
+		h.WaitForStatus("a slide index", 5*time.Minute, func(current *status.Status) bool { return current.SlideIndexTileCount > tileCount*9/10 })
+		intact := h.getLastSnapshot()
+		// The journal's reserve shrinks with the SSD, so the size is found in steps.
+		const spareSize = 10 << 20
+		capacities := slices.Repeat([]int64{1 << 30}, len(h.Machines))
+		for step := range 12 {
+			for index, machine := range h.Machines {
+				if step > 0 {
+					capacities[index] += spareSize - machine.Node.Host.GetJournalUsage().SpareSize
+				}
+				machine.SSD.SetCapacity(capacities[index])
+			}
+			h.putSlideInMainBucket(fmt.Sprint("step-", step))
+		}
+		deletedCount, err := h.sender.client.DeletePrefix(background, undeleteBucket, "", time.Time{})
+		if !strings.Contains(fmt.Sprint(err), "no space to retain") || deletedCount == 0 || deletedCount >= tileCount {
+			h.Fatalf("the delete of %d tiles returned %d and %v, expected a refusal after some; the journal has %+v",
+				tileCount, deletedCount, err, h.Machines[0].Node.Host.GetJournalUsage())
+		}
+		h.putSlideInMainBucket("later")
+		h.requireRestore(intact, &client.RestoreCounts{RestoredCount: deletedCount})
+	})
+}
+
+// putSlideInMainBucket makes the journals measure their file systems.
+func (h *slideHistory) putSlideInMainBucket(name string) {
+	h.trial.putSlide(name, 20)
+	h.Sleep(3 * time.Second)
+}
