@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/storage/chunkstore"
@@ -20,6 +21,9 @@ import (
 
 // fullRefusalTimeout is how long a fullRefusal applies while the cluster map shows no more free space.
 const fullRefusalTimeout = 30 * time.Second
+
+// retentionMargin is the end of a retention in which only the commit decides.
+const retentionMargin = time.Minute
 
 // fullRefusal is an upload that has filled the cluster, although the coarse fill levels of the map had space for it.
 type fullRefusal struct {
@@ -82,6 +86,29 @@ func (c *Client) findProtection(ctx context.Context, bucket, key string) error {
 	}
 	if router.GetWriteOptions(ctx).IsCreateOnly {
 		return denial(protocol.CreateOnlyMessage)
+	}
+	return nil
+}
+
+// checkRetention returns the error of a put that would replace a tile which is certain to be under a retention. The
+// record of upload supplies the cluster time, so this machine's clock does not matter.
+func (c *Client) checkRetention(ctx context.Context, upload uploadRef, expectedSize int) error {
+	policy := c.maps.GetMap().Buckets[upload.bucket].Policy
+	if policy.Retention == 0 || expectedSize <= 0 || tile.IsZarrMetadata(upload.key) {
+		return nil
+	}
+	stored, err := c.Head(ctx, upload.bucket, upload.key)
+	if err != nil || stored.Size == expectedSize {
+		return nil //nolint:nilerr // The commit decides.
+	}
+	// The retention may have been shortened.
+	current, mapError := c.refreshMap(ctx)
+	record, recordError := c.readUpload(ctx, upload)
+	if mapError != nil || recordError != nil {
+		return nil //nolint:nilerr // The commit decides.
+	}
+	if retention := current.Buckets[upload.bucket].Policy.Retention; retention > 0 && record.ModifiedAt.Sub(stored.ModifiedAt) < retention-retentionMargin {
+		return convertError(protocol.NewRetentionError(upload.bucket, retention))
 	}
 	return nil
 }

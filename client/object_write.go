@@ -118,6 +118,10 @@ func (c *Client) putSmallObject(ctx context.Context, bucket string, source *Obje
 }
 
 func (c *Client) streamObject(ctx context.Context, upload uploadRef, source *Object, content *pieceReader, first [][]byte) (Info, error) {
+	if err := c.checkRetention(ctx, upload, source.ExpectedSize); err != nil {
+		releasePieces(first)
+		return Info{}, err
+	}
 	part, digest, err := c.writePiecesIfSpace(ctx, upload, source.ExpectedSize, content, first)
 	if err != nil {
 		return Info{}, err

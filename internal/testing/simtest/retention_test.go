@@ -225,3 +225,21 @@ func TestLockedAuditLogKeepsItsRecordsAndNames(t *testing.T) {
 		}
 	})
 }
+
+func TestDeniedLargeOverwriteWritesNoPiece(t *testing.T) {
+	runWithRetention(t, client.BucketSettings{Retention: new(10 * time.Minute)}, func(r *trial, owner *client.Client, _ func(string) error) {
+		putObject := func(content []byte) error {
+			return getError(owner.PutObject(background, heldBucket, client.Object{Key: "scan", Content: bytes.NewReader(content), ExpectedSize: len(content)}))
+		}
+		original, longer := r.newObjectContent(1<<20), r.newObjectContent(2<<20)
+		r.Require(errors.Join(putObject(original), putObject(original)))
+		logicalBytes := r.GetStatus().LogicalBytesWritten
+		requireErrors(r.Cluster, client.ErrRetention, map[string]error{"overwrite": putObject(longer)})
+		if addedBytes := r.GetStatus().LogicalBytesWritten - logicalBytes; addedBytes != 0 {
+			r.Fatalf("the denied put has written %d logical bytes, expected 0", addedBytes)
+		}
+		r.Require(r.setRetention(heldBucket, time.Second))
+		r.Sleep(time.Minute)
+		r.Require(putObject(longer))
+	})
+}
