@@ -74,7 +74,7 @@ func (n *Node) findChangedQuotaStates(current *clustermap.Map) map[string]cluste
 	for _, name := range names {
 		bucket := current.Buckets[name]
 		// An incomplete sum is a lower bound. It can show that a quota is reached, but not the opposite.
-		isReached := bucket.Quota.GetUsedRatio(usage.GetQuotaBytes(name), usage[name].TileCount) >= 1
+		isReached := bucket.Quota.GetUsedRatio(usage.GetQuotaBytes(name), usage[name].GetQuotaTileCount()) >= 1
 		if isReached != bucket.IsQuotaReached && (isReached || isComplete) {
 			bucket.IsQuotaReached = isReached
 			changed[name] = bucket

@@ -78,11 +78,8 @@ func mayBeDeleted(clusterMap *clustermap.Map, bucket string) bool {
 	return (!clusterMap.HasBucket(bucket) || clusterMap.Buckets[bucket].ClosedVersion != 0) && !tile.IsInternalBucket(bucket)
 }
 
-// checkBucket returns nil if a put of key to bucket may be accepted. But for a quota, it refuses only on a current map.
+// checkBucket returns nil if a put of key to bucket may be accepted. It refuses only on a current map.
 func (w *tileWriter) checkBucket(clusterMap *clustermap.Map, bucket string, key tile.RoutingKey) error {
-	if err := checkQuota(clusterMap, bucket, key); err != nil {
-		return err
-	}
 	bucket = tile.GetOwnerBucket(bucket)
 	if w.checkBucketInMap(clusterMap, bucket, key) == nil {
 		return nil

@@ -27,20 +27,30 @@ const UploadUsageName = tile.UploadsSuffix
 type BucketUsage struct {
 	TileCount int64 `json:"tile_count"`
 	Bytes     int64 `json:"bytes"`
+	// RetainedCount and RetainedBytes are as in state.BucketUsage.
+	RetainedCount int64 `json:"retained_tile_count,omitempty"`
+	RetainedBytes int64 `json:"retained_small_bytes,omitempty"`
 }
+
+// GetQuotaTileCount returns the tiles that count toward a quota.
+func (u BucketUsage) GetQuotaTileCount() int64 { return u.TileCount + u.RetainedCount }
 
 // UsageByBucket lacks the buckets without tiles.
 type UsageByBucket map[string]BucketUsage
 
 // Add adds usage to that of bucket.
 func (u UsageByBucket) Add(bucket string, usage BucketUsage) {
-	u[bucket] = BucketUsage{TileCount: u[bucket].TileCount + usage.TileCount, Bytes: u[bucket].Bytes + usage.Bytes}
+	sum := u[bucket]
+	u[bucket] = BucketUsage{
+		TileCount: sum.TileCount + usage.TileCount, Bytes: sum.Bytes + usage.Bytes,
+		RetainedCount: sum.RetainedCount + usage.RetainedCount, RetainedBytes: sum.RetainedBytes + usage.RetainedBytes,
+	}
 }
 
-// GetQuotaBytes returns what counts toward the quota of bucket: its objects, and the pieces that none of them refers to.
+// GetQuotaBytes returns what counts toward the quota of bucket: its objects, its retained tiles, and the pieces that no object refers to.
 // Over some of the shards, it is a lower bound.
 func (u UsageByBucket) GetQuotaBytes(bucket string) int64 {
-	return u[bucket].Bytes + u[bucket+tile.PiecesSuffix].Bytes
+	return u[bucket].Bytes + u[bucket].RetainedBytes + u[bucket+tile.PiecesSuffix].Bytes
 }
 
 // AddUsage adds the usage of a shard to sum. It returns false unless this node leads the shard, and has
@@ -60,7 +70,7 @@ func (s *Service) AddUsage(sum UsageByBucket, id clustermap.ShardID, keys tile.R
 		if !tile.IsInternalBucket(bucket) {
 			uploadBytes -= usage.Bytes
 		}
-		sum.Add(bucket, BucketUsage{TileCount: usage.TileCount, Bytes: usage.Bytes})
+		sum.Add(bucket, BucketUsage{TileCount: usage.TileCount, Bytes: usage.Bytes, RetainedCount: usage.RetainedCount, RetainedBytes: usage.RetainedBytes})
 	}
 	sum.Add(UploadUsageName, BucketUsage{TileCount: 1, Bytes: uploadBytes})
 	return true

@@ -98,6 +98,9 @@ func (w *tileWriter) runStages(
 	} else if earlier != nil {
 		return *earlier, nil
 	}
+	if err := checkQuota(sender.clusterMap, request.Bucket, write.PutKeys); err != nil {
+		return none, err
+	}
 	if err := w.admitWrite(sender, request, write); err != nil {
 		return none, err
 	}

@@ -17,7 +17,8 @@ Open uploads count too, since a site could otherwise fill the cluster with parts
 term is then what it stores, so an incomplete sum stays a lower bound. A first version changed the stored usage at level 2 too, which a golden test rightly refused. The price is a recount of the shards with large objects at each start before the finalization, and that a deleted large object counts until its pieces are freed.
 Listing the parts of all open uploads every 2 s needs no new state, but grows with the uploads, and misses replaced parts.
 
-Left: retained tiles do not count, so a site can fill the cluster by overwrites in a bucket with an undelete period.
+Retained tiles count too, or a site could fill the cluster by overwrites. A restore is then exempt: it adds nothing to the sum, and the overwrites that it must undo are what fills the quota.
+Versions without content (a change of attributes) are not counted.
 The cost at 600 nodes (300 small calls a second on one node) is computed, not measured.
 
 ## The verb

@@ -37,7 +37,7 @@ type Bucket struct {
 	Name string `json:"name"`
 	shard.BucketUsage
 	Quota clustermap.Quota `json:"quota,omitzero"`
-	// QuotaBytes is Bytes with the open uploads, and the deleted large objects that are not freed yet.
+	// QuotaBytes is Bytes with the open uploads, the retained tiles, and the deleted large objects that are not freed yet.
 	QuotaBytes int64 `json:"quota_used_bytes"`
 }
 
@@ -138,7 +138,9 @@ func (c *collector) addUsage(ctx context.Context, summary *Status, observed *vie
 }
 
 // GetQuotaRatio returns the used share of the quota, or 0 without one.
-func (b Bucket) GetQuotaRatio() float64 { return b.Quota.GetUsedRatio(b.QuotaBytes, b.TileCount) }
+func (b Bucket) GetQuotaRatio() float64 {
+	return b.Quota.GetUsedRatio(b.QuotaBytes, b.GetQuotaTileCount())
+}
 
 // ListLargestBuckets returns the first of Buckets by size.
 func (s *Status) ListLargestBuckets() []Bucket {

@@ -27,6 +27,8 @@ const (
 // negative. Their sum is what no object refers to: open uploads, and objects that are deleted but not freed yet.
 type BucketUsage struct {
 	TileCount, Bytes, StagedBytes int64
+	// RetainedCount and RetainedBytes are the retained tiles. The contents of a large one are among the pieces.
+	RetainedCount, RetainedBytes int64
 }
 
 // usageTable is the usage of the keys that are counted.
@@ -34,7 +36,7 @@ type usageTable struct {
 	buckets map[string]*bucketCounter
 	// objectCount is the sum of the buckets' TileCount.
 	objectCount int64
-	// Unless isComplete, only the keys below cursor are counted.
+	// Unless isComplete, only the keys below cursor and their versions are counted.
 	isComplete bool
 	cursor     tile.RoutingKey
 	changed    []*bucketCounter
@@ -85,6 +87,8 @@ func (t *usageTable) addUsage(bucket string, added BucketUsage) {
 	counter.TileCount += added.TileCount
 	counter.Bytes += added.Bytes
 	counter.StagedBytes += added.StagedBytes
+	counter.RetainedCount += added.RetainedCount
+	counter.RetainedBytes += added.RetainedBytes
 	t.markChanged(counter)
 }
 
@@ -104,8 +108,13 @@ func (t *usageTable) countObjects(bucket string, tileCount int64) {
 // addRecords is called with sign -1 before the operations change records, and with 1 afterwards.
 func (t *usageTable) addRecords(records []tileindex.Record, sign int64) {
 	for index := range records {
-		if record := &records[index]; record.Exists && !record.IsVersion() && (t.isComplete || record.Key < t.cursor) && !record.Key.IsCatalog() {
+		switch record := &records[index]; {
+		case !record.Exists || !t.isComplete && record.Key.GetTileKey() >= t.cursor || record.Key.IsCatalog():
+		case !record.IsVersion():
 			t.addEntry(record.Key, &record.Entry, sign)
+		case record.Version.Kind == tileindex.VersionTile:
+			bucket, _ := record.Key.Split()
+			t.addUsage(bucket, BucketUsage{RetainedCount: sign, RetainedBytes: sign * int64(record.Entry.Info.Size)})
 		}
 	}
 }
@@ -132,7 +141,7 @@ func (c *applyContext) storeBucketUsage() {
 	for _, counter := range usage.changed {
 		counter.isChanged = false
 		key := append(headerKey, counter.name...) //nolint:gocritic // The batch copies it.
-		if counter.TileCount == 0 {
+		if counter.TileCount == 0 && counter.RetainedCount == 0 {
 			delete(usage.buckets, counter.name)
 			c.batch.Delete(key)
 			continue
@@ -141,6 +150,9 @@ func (c *applyContext) storeBucketUsage() {
 		}
 		c.buffer = wire.AppendUvarint(append(c.buffer[:0], codec.RecordVersion1), counter.TileCount)
 		c.buffer = wire.AppendUvarint(wire.AppendUvarint(c.buffer, counter.Bytes), counter.StagedBytes)
+		if counter.RetainedCount != 0 {
+			c.buffer = wire.AppendUvarint(wire.AppendUvarint(c.buffer, counter.RetainedCount), counter.RetainedBytes)
+		}
 		c.batch.Set(key, c.buffer)
 	}
 	usage.changed = usage.changed[:0]
@@ -176,6 +188,9 @@ func (m *Machine) loadBucketUsage() error {
 				return
 			}
 			stored := BucketUsage{TileCount: int64(reader.Uvarint()), Bytes: int64(reader.Uvarint()), StagedBytes: int64(reader.Uvarint())}
+			if reader.Len() > 0 {
+				stored.RetainedCount, stored.RetainedBytes = int64(reader.Uvarint()), int64(reader.Uvarint())
+			}
 			m.usage.buckets[name] = &bucketCounter{BucketUsage: stored, name: name}
 			m.usage.countObjects(name, stored.TileCount)
 		})
@@ -215,6 +230,16 @@ func (m *Machine) CountUsage() (isComplete bool, err error) {
 		}
 		if isValid {
 			next = index.GetKey()
+		}
+		// The slice ends earlier if it has many versions, but never between those of one tile.
+		versionCount, lastKey := 0, tile.RoutingKey("")
+		for version := range index.VisitVersions(tile.Range{Start: m.usage.cursor, End: next}) {
+			key := version.Key.GetTileKey()
+			if versionCount >= countSliceSize && key != lastKey {
+				next = key
+				break
+			}
+			records, versionCount, lastKey = append(records, *version), versionCount+1, key
 		}
 	})
 	if err != nil {

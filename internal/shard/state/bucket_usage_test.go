@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/replication"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/kv"
 	"stripeseal/internal/transport/protocol"
 )
@@ -42,6 +43,14 @@ func (m *usageModel) applyWrites(count int) {
 		write.Mutations = append(write.Mutations, mutation)
 	}
 	m.requireNoError(m.applyOperations([]Operation{write}, []int{payloadSize}))
+}
+
+func (m *usageModel) applyCommand(version byte, operation Operation, payloadSize int) {
+	command := AppendOperation(AppendCommandHeader(nil, version, protocol.Fence{Term: 1}), operation.Append(wire.AppendUvarint(nil, payloadSize)))
+	index := m.totals.AppliedIndex + 1
+	entry := replication.Entry{Index: index, Command: command, Payload: replication.PayloadRef{Index: index, Size: payloadSize}}
+	_, err := m.Apply([]replication.Entry{entry}, m.store.NewBatch(), nil)
+	m.requireNoError(err)
 }
 
 func (m *usageModel) reload() {
@@ -105,21 +114,61 @@ func TestPiecesAreCountedAgainUntilTheirUsageIsStored(t *testing.T) {
 	filled := &filledShard{Machine: NewMachine(sched.Real{}, kv.NewMemory().Attach(sched.Real{}), clustermap.Shard{ID: 1})}
 	model := &usageModel{filledShard: filled, t: t, sizes: map[[2]string]int{{pieces, "piece"}: 100}}
 	model.reload()
-	applyCommand := func(version byte, operation Operation, payloadSize int) {
-		command := AppendOperation(AppendCommandHeader(nil, version, protocol.Fence{Term: 1}), operation.Append(wire.AppendUvarint(nil, payloadSize)))
-		index := model.totals.AppliedIndex + 1
-		entry := replication.Entry{Index: index, Command: command, Payload: replication.PayloadRef{Index: index, Size: payloadSize}}
-		_, err := model.Apply([]replication.Entry{entry}, model.store.NewBatch(), nil)
-		model.requireNoError(err)
-	}
-	applyCommand(framedCommandVersion, &WriteOperation{Bucket: pieces, Mutations: []protocol.Mutation{{Key: "piece", Info: tile.Info{Size: 100}}}}, 100)
+	model.applyCommand(framedCommandVersion, &WriteOperation{Bucket: pieces, Mutations: []protocol.Mutation{{Key: "piece", Info: tile.Info{Size: 100}}}}, 100)
 	model.checkUsage()
 	if model.reload(); model.GetView().IsUsageComplete() {
 		t.Fatal("at feature level 2, the usage is complete without its pieces")
 	}
 	_, err := model.CountUsage()
 	model.requireNoError(err)
-	applyCommand(level3CommandVersion, &MapVersionOperation{Version: 1}, 0)
+	model.applyCommand(level3CommandVersion, &MapVersionOperation{Version: 1}, 0)
 	model.reload()
 	model.checkUsage()
+}
+
+func TestRetainedTilesAreCountedAgainInSlices(t *testing.T) {
+	const bucket, keyCount, tileSize = "slides", 3 * countSliceSize, 10
+	store := kv.NewMemory().Attach(sched.Real{})
+	model := &usageModel{filledShard: &filledShard{Machine: NewMachine(sched.Real{}, store, clustermap.Shard{ID: 1})}, t: t}
+	model.reload()
+	writeCount := uint64(0)
+	writeKeys := func(kind protocol.MutationKind) {
+		writeCount++
+		write := &WriteOperation{Bucket: bucket, Versioning: &Versioning{ID: tileindex.NewVersionID(writeCount)}}
+		payloadSize := 0
+		for index := range keyCount {
+			mutation := protocol.Mutation{Kind: kind, Key: fmt.Sprint("slide-", index%7, "/", index)}
+			if kind == protocol.MutationPut {
+				mutation.Info.Size, payloadSize = tileSize, payloadSize+tileSize
+			}
+			write.Mutations = append(write.Mutations, mutation)
+		}
+		model.applyCommand(level3CommandVersion, write, payloadSize)
+	}
+	requireRetained := func(count int64) {
+		t.Helper()
+		if usage, expected := model.GetView().GetBucketUsage(bucket), (BucketUsage{RetainedCount: count, RetainedBytes: count * tileSize}); usage != expected {
+			t.Fatalf("the usage is %+v, expected %+v", usage, expected)
+		}
+	}
+	writeKeys(protocol.MutationPut)
+	writeKeys(protocol.MutationDelete)
+	model.reload()
+	requireRetained(keyCount)
+
+	batch := store.NewBatch()
+	batch.DeleteSpan(model.getUsageSpan())
+	model.requireNoError(batch.Commit())
+	model.reload()
+	sliceCount := int64(0)
+	for isComplete := false; !isComplete; sliceCount++ {
+		var err error
+		isComplete, err = model.CountUsage()
+		model.requireNoError(err)
+		writeKeys(protocol.MutationPut)
+		writeKeys(protocol.MutationDelete)
+	}
+	if requireRetained(keyCount * (sliceCount + 1)); sliceCount < 3 {
+		t.Errorf("the count took %d slices, expected at least 3", sliceCount)
+	}
 }

@@ -81,7 +81,7 @@ func (v View) ReadPayloadKeys(payloadIndexes []uint64) ([][]tile.RoutingKey, err
 	return keys, errors.Join(err, iterator.Close())
 }
 
-// VisitUsage yields the buckets that have tiles, in any order. It needs the lock.
+// VisitUsage yields the buckets that have live or retained tiles, in any order. It needs the lock.
 func (v View) VisitUsage(yield func(string, BucketUsage) bool) {
 	for name, counter := range v.machine.usage.buckets {
 		if !yield(name, counter.BucketUsage) {

@@ -162,6 +162,46 @@ func TestQuotaCountsAnUploadOnceFromItsFirstPart(t *testing.T) {
 	})
 }
 
+func TestQuotaCountsRetainedTilesAndPermitsTheirRestore(t *testing.T) {
+	t.Parallel()
+	const tileCount, tileSize, period = 20, 100, 2 * time.Minute
+	for name, settings := range map[string]client.BucketSettings{
+		"bytes": {QuotaBytes: new(int64(2 * tileCount * tileSize))},
+		"tiles": {QuotaTileCount: new(int64(2 * tileCount))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTrial(t, simcluster.Options{ShardCount: 3}, func(r *trial) {
+				owner := r.observer.client
+				putTile := func() error {
+					return getError(owner.Put(background, simcluster.Bucket, r.newTile("other/0", tileSize)))
+				}
+				requireRefusal := func() {
+					r.T.Helper()
+					r.Sleep(maxQuotaDelay)
+					requireErrors(r.Cluster, client.ErrQuotaExceeded, map[string]error{"put": putTile()})
+				}
+				settings.UndeletePeriod = new(period)
+				r.Require(owner.SetBucketSettings(background, simcluster.Bucket, settings))
+				r.putNumberedTiles("slide", tileCount, tileSize)
+				r.Sleep(maxQuotaDelay)
+				asOf := r.Main.WallTime()
+				r.Sleep(time.Second)
+				r.putNumberedTiles("slide", tileCount, tileSize)
+				requireRefusal()
+				r.restartWithClockOffset(0)
+				requireRefusal()
+				counts, err := owner.Restore(background, simcluster.Bucket, client.Selection{}, asOf)
+				if r.Require(err); counts.RestoredCount != tileCount {
+					r.Fatalf("RestoredCount is %d, expected %d", counts.RestoredCount, tileCount)
+				}
+				requireRefusal()
+				r.Sleep(2 * period)
+				r.Require(putTile())
+			})
+		})
+	}
+}
+
 func TestQuotaNeedsLevel3(t *testing.T) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{Settings: clustermap.Settings{Level: clustermap.Level2}}, func(r *trial) {
