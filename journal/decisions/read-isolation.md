@@ -112,3 +112,8 @@ A node that has had no miss for a minute records no hits, so its first miss can 
 
 `isolation.sh "--samplers 2048 --bulk-scans 24"` for 8 s on a quiet machine then gave a viewport p99 of 57, 48 and 49 ms, and 55, 65 and 57 ms with `shared`, where the bulk readers
 are on the viewers' slides. The samples had 65 to 69% of all seeks. On a machine at a load of 26 to 64, it was 74 to 112 ms, and 72 to 176 ms with `shared`.
+
+## The shape of a batch
+
+A batch had the highest shape of its first, middle and last tile. When one of those lay in a recent viewport by chance, a sampler's whole batch entered the viewports' flow, and delayed several of them at once.
+It now has the median. Beside the batched sampler of `TestViewportsGoAheadOfBulkReads`, the viewport p99 of 16 schedules was 45 to 137 ms, and two exceeded the limit of 100. It is now 39 to 61 ms.

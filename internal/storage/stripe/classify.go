@@ -248,13 +248,19 @@ func (t *shapeTracker) classifyTile(account uint32, key tile.RoutingKey, now tim
 	return partition.classifyPoint(point)
 }
 
-// classifyReads returns the highest shape of the first, middle and last of reads, which are recorded.
-func (t *shapeTracker) classifyReads(account uint32, reads []TileRead, now time.Duration) (shape readShape) {
+// classifyReads returns the median shape of the first, middle and last of reads, which are recorded. One sample
+// of a batch may lie in a viewport by chance, and must not put all the others ahead of viewers.
+func (t *shapeTracker) classifyReads(account uint32, reads []TileRead, now time.Duration) readShape {
 	if len(reads) > maxViewportBatchSize {
 		return shapeScan
 	}
-	for index := 0; index < len(reads); index += max(1, (len(reads)-1)/2) {
-		shape = max(shape, t.classifyTile(account, reads[index].Key, now))
+	classify := func(index int) readShape { return t.classifyTile(account, reads[index].Key, now) }
+	if len(reads) == 1 {
+		return classify(0)
 	}
-	return shape
+	first, last := classify(0), classify(len(reads)-1)
+	if first == last || len(reads) == 2 {
+		return max(first, last)
+	}
+	return min(max(classify(len(reads)/2), min(first, last)), max(first, last))
 }
