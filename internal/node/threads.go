@@ -18,7 +18,7 @@ import (
 const (
 	threadInterval = 100 * time.Millisecond
 	// minThreadCount is the least number of active and reserved threads together.
-	minThreadCount = 4
+	minThreadCount = 1 + processors.MaxCount
 	// A node takes more threads from maxThreadUtilization of their time, or with less than minIdleCPU cores left.
 	maxThreadUtilization = 0.93
 	minIdleCPU           = 0.15

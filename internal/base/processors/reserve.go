@@ -13,7 +13,7 @@ import (
 )
 
 // MaxCount is the number of processors that a Reserve can hold.
-const MaxCount = 5
+const MaxCount = 3
 
 // After a system call of minSlowCallTime, the next one of its kind is expected to take as long.
 const minSlowCallTime = 100 * time.Microsecond
