@@ -27,3 +27,35 @@ Only the chosen ones were built.
 - The control leader's own wall clock first set `undelete_start`.
 - A split copies a tile and its version in separate imports, so the child counts the content twice for a while. The upper bound of a segment's live bytes is now checked from its activation on.
 - `PurgeName` erases the dead tiles of longer names too, which was harmless. For retained tiles it must select exactly.
+- A tester, a model, filled the SSDs with one `delete --all` of an indexed bucket: 17 MB of index became 1,176 MB, and the restore was refused. The leader now refuses to expand tiles unless three times the
+  raw size of its node's retained entries is still spare. That is a guard, and such a delete stops part of the way. Retained blocks would be the cure.
+- The same tester found that a partly deleted slide stayed incomplete after its restore, and that a stale marker completed one.
+- Deleting an unreadable tile is the documented way to let a broken segment be salvaged. With a period the tile stayed live, and so did the segment's live bytes, which were the trigger. My first test of the fix passed
+  from the leader's cache, and I first blamed its later failure on a large object.
+- A version could expire between the period check and the apply, and counted as lost (seed 254). So did tiles of three nodes that were past the repair delay and returned.
+- "A dead tile after a purge" (seeds 16 and 170) was the test: its large objects were registered for the purge of another bucket.
+
+## Figures
+
+docs/performance.md has the current ones. All are from a machine with a load of 50 to 300.
+
+| Change | Restore of 100,000 tiles, three rounds | Listing |
+|---|---|---|
+| First version: a seek in a new span for each key | 2.8, 2.8, 3.5 s | 0.7, 1.0, 1.6 s |
+| A cursor that continues without a seek, and point lookups in the apply | 1.2, 1.5, 2.2 s | 0.2, 0.4, 0.6 s |
+
+The second round of the first row deleted an indexed slide, in 2.2 s against 0.9 s. Each round leaves two more versions of each key, which is why later ones are slower.
+
+Batched puts of new keys, alternately, in thousand tiles/s: 57, 57 and 68 without a period, and 61, 39 and 59 with one. The noise hides any difference.
+
+With 256 KiB chunks, 12 shards and a reclaim time of 20 s, whole studies cost 1.233x over three turnovers with a period of 10 s, against 1.194x without. Compaction wrote 74 MiB against 1.7 MiB, probably because a sweep
+every 1.25 s often divides a slide. A run of uniform deletes on 12 nodes with `--settle 40s` had a turnover of 2.48x, and 1.91x in all. Its load stopped after each turnover, which lets compaction spend earlier savings; I ran no control.
+
+## Open
+
+- Retained blocks. A retained tile takes an ordinary entry, a restore adds an alias and a marker, and versions do not count toward a split. The guard sees only the leader's SSD.
+- A restore asks every shard. It was timed on 5 to 9 shards, and never under ingest or with throttled disks.
+- `unreadable` lists no retained tile, and a restore does not check the pieces of a large object.
+- Forced recoveries meet retained tiles in one scripted test, and not in `TestRandomRecoveries`. The adoption of orphan stripes ignores them.
+- A delayed request of a purge that reaches a new leader also erases the tiles that were retained since.
+- A legal hold does not extend the period of the tiles that were deleted before it.
