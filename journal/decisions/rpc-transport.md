@@ -72,3 +72,8 @@ callers unless batched, 1.5 to 2 s each. TLS applies to S3, to clients and betwe
 | Direct seal | 47, 42, 47 | 72, 68, 62 | 66, 61, 54 |
 
 By the medians, TLS now adds 9% to an S3 GET, 18% to an S3 PUT, 26% to a batch get and 31% to a direct seal.
+
+## Workers for deferred writes
+
+The goroutine of a deferred write grew its stack each time, which was 2% of a closed-loop GET. It is now one of the endpoint's workers. Five nodes with 256 connections, two pairs at the same time on a busy machine:
+62,300 and 60,800 GETs a second before, 67,700 and 63,400 after. The CPU time did not resolve it (55 and 45 µs against 53 and 46), and PUTs were equal.

@@ -68,7 +68,7 @@ func openConnection(endpoint *Endpoint, address, secret string) *outgoingConnect
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &outgoingConnection{endpoint: endpoint, secret: secret, cancelDial: cancel, calls: map[uint32]*pendingCall{}}
 	c.excludesTransfers = endpoint.config.AccessKey != ""
-	c.writer.onError = c.close
+	c.writer.onError, c.writer.workers = c.close, &endpoint.workers
 	c.recordRead(false)
 	go func() {
 		socket, err := c.dial(ctx, address)

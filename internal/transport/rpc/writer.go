@@ -59,6 +59,8 @@ func (b *frameBatch) release() {
 type frameWriter struct {
 	// onError must not block.
 	onError func(err error)
+	// workers saves each deferred write the growth of a new stack.
+	workers *workerPool
 	// queuedSize counts the bytes that the kernel has not taken.
 	queuedSize atomic.Int64
 	// batchCount counts the completed writes.
@@ -125,11 +127,11 @@ func (w *frameWriter) flush(callCount int) {
 	}
 	if w.isWriting = true; callCount >= busyCallCount {
 		w.mutex.Unlock()
-		go func() {
+		w.workers.startTask(func() {
 			// The goroutines that are already runnable add their frames first.
 			runtime.Gosched()
 			w.drainQueue(nil, nil)
-		}()
+		})
 		return
 	}
 	w.queued = nil
