@@ -23,6 +23,8 @@ const (
 	minUrgentFreeBytes = 16 * checkpoint.SmallestRunSize
 	// freeDelayDivisor gives the share of the reclaim time for which a free may wait for the next run.
 	freeDelayDivisor = 16
+	// A base is due once the blocks that were removed since the last are a deadBlockDivisor-th of the chain, which has parity too.
+	deadBlockDivisor = 3
 	// The map is compared with the checkpoint's after a change, and after mapCheckInterval. It is written
 	// at up to mapBytesPerSecond, unless a credential is created or revoked, or the node secret changes.
 	mapCheckInterval  = 10 * time.Second
@@ -69,6 +71,8 @@ type Checkpointer struct {
 	// isMapRequested means that another shard waits for the map.
 	isMapRequested bool
 	refused        refusedRun
+	// peakBlockBytes is the greatest state.IndexTotals.Bytes in this term since the last base.
+	peakBlockBytes int64
 }
 
 // checkpointPlan is the input of one task.
@@ -76,6 +80,8 @@ type checkpointPlan struct {
 	previous   *checkpoint.Manifest
 	rangeState state.RangeState
 	tileCount  int64
+	// blockBytes is state.IndexTotals.Bytes.
+	blockBytes int64
 	isBase     bool
 	// isOnlyForMap means a run without records, which is written only if the map has changed.
 	isOnlyForMap bool
@@ -93,6 +99,7 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	c.sealer.scheduleUrgentSeal()
 	c.sizer.scheduleMeasurement(clusterMap)
 	status := c.state.GetCheckpointStatus()
+	c.peakBlockBytes = max(c.peakBlockBytes, c.state.GetTotals().Indexed.Bytes)
 	observation := c.observe(clusterMap, status)
 	isDue := c.pacer.Observe(observation) || c.isRequested || c.needsBase
 	isOverdue := c.isOverwriteOverdue(status, observation.FreeDelay == 0, clusterMap.Settings.ReclaimTime)
@@ -218,6 +225,7 @@ func (c *Checkpointer) observeMap(clusterMap *clustermap.Map) bool {
 func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause) checkpointPlan {
 	totals := c.state.GetTotals()
 	plan := checkpointPlan{previous: status.Manifest, rangeState: c.state.GetRangeState(), tileCount: totals.CountTileRecords(), cause: cause, allowance: math.MaxInt64}
+	plan.blockBytes = totals.Indexed.Bytes
 	previous := plan.previous
 	// The lost entries of an earlier generation may have freed parts of its checkpoint.
 	plan.isBase = c.needsBase || !previous.HasRecords() || !previous.IsOfGeneration(c.term.Number) || previous.Keys != plan.rangeState.Keys
@@ -242,7 +250,9 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 		usage.TurnoverBytes, usage.TurnoverBalance = totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
 		plan.allowance = c.budget.GetAllowance(usage)
 	}
-	plan.isBase = plan.isBase || previous.IsBaseDue(totals.CountTileRecords()) && plan.allowance >= previous.EstimateBaseSize(totals.CountTileRecords(), plan.size.chainBytes)
+	// The records of blocks are too large for their count to show the garbage in the chain.
+	hasDeadBlocks := c.peakBlockBytes-totals.Indexed.Bytes > max(plan.size.chainBytes/deadBlockDivisor, checkpoint.SmallestRunSize)
+	plan.isBase = plan.isBase || (hasDeadBlocks || previous.IsBaseDue(totals.CountTileRecords())) && plan.allowance >= previous.EstimateBaseSize(totals.CountTileRecords(), plan.size.chainBytes)
 	return plan
 }
 
@@ -289,6 +299,9 @@ func (c *Checkpointer) recordSuccess(run *checkpointRun) {
 	if run.isOnlyForMap {
 		c.mapWriteTime = time.Duration(len(run.export.Encrypted)) * time.Second / mapBytesPerSecond
 		return
+	}
+	if run.isBase {
+		c.peakBlockBytes = run.blockBytes
 	}
 	c.isAwaitedByParent, c.requiredBytes, c.refused = false, 0, refusedRun{}
 	if run.storedBytes > run.allowance {

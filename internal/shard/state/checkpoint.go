@@ -166,11 +166,22 @@ func (c *applyContext) noteRemovedEntry(entry *tileindex.Entry, isOverwritten bo
 	if isOverwritten && isLargeObject(entry) {
 		c.checkpoints.OverwrittenIndex, c.checkpoints.lastOverwriteIndex = c.checkpoints.entryIndex, c.checkpoints.entryIndex
 	}
-	if !entry.Location.IsSealed() {
+	if entry.Location.IsSealed() {
+		c.noteRemovedMember(entry.Location.Segment, isOverwritten)
+	}
+	if entry.IsIndexed() {
+		c.noteRemovedMember(entry.GetPage().Segment, isOverwritten)
+	}
+}
+
+// noteRemovedMember is noteRemovedEntry for the segment of a tile, or the listing table of its page.
+func (c *applyContext) noteRemovedMember(id chunkstore.SegmentID, isOverwritten bool) {
+	if id.Term == 0 {
 		return
 	}
-	source := c.getSegment(entry.Location.Segment)
+	source := c.getSegment(id)
 	if isOverwritten {
+		c.segments.pin(source)
 		source.VacatedIndex, c.checkpoints.lastOverwriteIndex = c.checkpoints.entryIndex, c.checkpoints.entryIndex
 	}
 	if source.LiveBytes == 0 {

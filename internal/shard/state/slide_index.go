@@ -100,6 +100,7 @@ func (o *ExpandOperation) apply(c *applyContext) WriteResult {
 		if target.Exists && current.IsIndexed() && current.Location == expanded.Location &&
 			current.Info.Size == expanded.Info.Size {
 			blockEffects{c}.removeTile(current)
+			c.markVacated(current.GetPage().Segment)
 			c.update.GetBlocks().ConvertEntry(target, expanded)
 		}
 	}
@@ -152,6 +153,7 @@ func (o *MovePagesOperation) apply(c *applyContext) WriteResult {
 		if c.update.GetBlocks().MovePage(moved.LastKey, moved.Source, target) {
 			blockEffects{c}.countPage(moved.Source, -1)
 			blockEffects{c}.countPage(target, 1)
+			c.markVacated(moved.Source.Segment)
 		}
 	}
 	return WriteResult{}

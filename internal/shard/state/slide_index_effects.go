@@ -24,10 +24,6 @@ func (e blockEffects) countBlock(block *tileindex.Block, sign int) {
 
 func (e blockEffects) countPage(page tileindex.PageRef, sign int) {
 	e.c.updateSegment(page.Segment, sign*page.Size)
-	// A recovery that undoes a delete may still find the tile's content, and then needs its page.
-	if e.c.getSegment(page.Segment).LiveBytes == 0 {
-		e.c.markVacated(page.Segment)
-	}
 }
 
 // removeTile removes the indexed tile of entry from its block.
@@ -73,9 +69,10 @@ func (e blockEffects) removeBlock(lastKey tile.RoutingKey, stamp tileindex.Stamp
 	c.checkpoints.UrgentIndex = c.checkpoints.entryIndex
 	for id, liveBytes := range block.VisitSegments {
 		c.updateSegment(id, -liveBytes)
-		c.noteRemovedEntry(&tileindex.Entry{Location: tileindex.Location{Segment: id}}, false)
+		c.noteRemovedMember(id, false)
 	}
 	e.countBlock(&block.Block, -1)
+	c.noteRemovedMember(block.Page.Segment, false)
 	c.applied.RemovedBlocks = append(c.applied.RemovedBlocks, block)
 	return int(totals.TileCount)
 }

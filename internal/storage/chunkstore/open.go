@@ -99,6 +99,7 @@ func Open(config Config) (*Store, error) {
 	store := &Store{
 		config: config, writes: map[ChunkID]*sched.Event{}, tableOwners: map[uint64]*capacityDisk{},
 		moveLock: sched.NewSemaphore(scheduler, moveWeight), changeLock: sched.NewSemaphore(scheduler, 1),
+		copyLock: sched.NewSemaphore(scheduler, 1),
 	}
 	store.buffers.New = func() any { return new(device.AllocateBuffer(config.MaxChunkSize)) }
 	store.orphans = &orphanSweeper{store: store, signal: scheduler.NewSignal(), unconfirmed: map[ChunkID]struct{}{}}

@@ -108,6 +108,8 @@ func (t *table) takeSnapshot() snapshot {
 }
 
 func (s *snapshot) appendRecords(buffer []byte) []byte {
+	const usualRecordSize = 28
+	buffer = slices.Grow(buffer, usualRecordSize*len(s.entries))
 	for index := range s.entries {
 		if entry := &s.entries[index]; entry.state != slotUnused {
 			buffer = s.encoder.appendSlot(buffer, entry, s.splitRuns[entry.sequence])

@@ -20,6 +20,8 @@ type Store struct {
 	// disks is replaced by SetDisks, which holds changeLock.
 	disks      atomic.Pointer[[]*capacityDisk]
 	changeLock *sched.Semaphore
+	// copyLock is held while a disk writes the copy of its table.
+	copyLock *sched.Semaphore
 	// deferredConfigs is the last argument of SetDisks if a disk was hung then. It needs changeLock.
 	deferredConfigs []DiskConfig
 	orphans         *orphanSweeper

@@ -85,6 +85,10 @@ func (d *capacityDisk) writeTableCopyIfDue() error {
 	if isReady, err := d.prepareCopyArea(); !isReady {
 		return err
 	}
+	// A copy takes memory in proportion to its table, so the disks take turns, unless one hangs.
+	if d.store.copyLock.Acquire(context.Background(), 1, time.Minute) {
+		defer d.store.copyLock.Release(1)
+	}
 	var state *snapshot
 	var next copyRoot
 	err := d.useTableCopy(func(c *tableCopy) error {
