@@ -54,8 +54,8 @@ type Checkpointer struct {
 	isRequested, needsBase bool
 	// lastNumber is that of the last part. Only the running task uses it.
 	lastNumber uint64
-	// requiredBytes is the allowance that a run which has exceeded it waits for. It was measured at measuredTileCount tiles.
-	requiredBytes, measuredTileCount int64
+	// requiredBytes is the allowance that a run which has exceeded it waits for. It was measured at the getRecordWeight of measuredWeight.
+	requiredBytes, measuredWeight int64
 	// isAwaitedByParent is CheckpointRequest.isAwaited, until the next run.
 	isAwaitedByParent bool
 	// mapVersion is the last one known to be in the checkpoint. The next comparison is from mapCheckAt on.
@@ -80,9 +80,9 @@ type checkpointPlan struct {
 	previous   *checkpoint.Manifest
 	rangeState state.RangeState
 	tileCount  int64
-	// blockBytes is state.IndexTotals.Bytes.
-	blockBytes int64
-	isBase     bool
+	// blockBytes is state.IndexTotals.Bytes, and weight the result of getRecordWeight.
+	blockBytes, weight int64
+	isBase             bool
 	// isOnlyForMap means a run without records, which is written only if the map has changed.
 	isOnlyForMap bool
 	cause        device.Cause
@@ -108,7 +108,7 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	if !c.runner.canStart(jobCheckpoint) {
 		return
 	}
-	if tileCount := c.state.GetTotals().CountTileRecords(); 2*tileCount < c.measuredTileCount {
+	if 2*getRecordWeight(c.state.GetTotals()) < c.measuredWeight {
 		c.requiredBytes = 0
 	}
 	if (isDue || isOverdue || isRecovered) && c.isSettled(clusterMap) {
@@ -225,7 +225,7 @@ func (c *Checkpointer) observeMap(clusterMap *clustermap.Map) bool {
 func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause) checkpointPlan {
 	totals := c.state.GetTotals()
 	plan := checkpointPlan{previous: status.Manifest, rangeState: c.state.GetRangeState(), tileCount: totals.CountTileRecords(), cause: cause, allowance: math.MaxInt64}
-	plan.blockBytes = totals.Indexed.Bytes
+	plan.blockBytes, plan.weight = totals.Indexed.Bytes, getRecordWeight(totals)
 	previous := plan.previous
 	// The lost entries of an earlier generation may have freed parts of its checkpoint.
 	plan.isBase = c.needsBase || !previous.HasRecords() || !previous.IsOfGeneration(c.term.Number) || previous.Keys != plan.rangeState.Keys
@@ -252,7 +252,8 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 	}
 	// The records of blocks are too large for their count to show the garbage in the chain.
 	hasDeadBlocks := c.peakBlockBytes-totals.Indexed.Bytes > max(plan.size.chainBytes/deadBlockDivisor, checkpoint.SmallestRunSize)
-	plan.isBase = plan.isBase || (hasDeadBlocks || previous.IsBaseDue(totals.CountTileRecords())) && plan.allowance >= previous.EstimateBaseSize(totals.CountTileRecords(), plan.size.chainBytes)
+	plan.isBase = plan.isBase || hasDeadBlocks && plan.allowance >= maxStripeCost*entrySize*(plan.weight+previous.OtherRecordCount)
+	plan.isBase = plan.isBase || previous.IsBaseDue(totals.CountTileRecords()) && plan.allowance >= previous.EstimateBaseSize(totals.CountTileRecords(), plan.size.chainBytes)
 	return plan
 }
 
@@ -275,7 +276,7 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 			c.isRequested, c.needsBase = c.isRequested || wasRequested, c.needsBase || neededBase || errors.Is(err, errUnreadableChain)
 			if errors.Is(err, errOverAllowance) {
 				// The margin is for the records that are added meanwhile.
-				c.requiredBytes, c.measuredTileCount = run.measuredBytes+run.measuredBytes/4, plan.tileCount
+				c.requiredBytes, c.measuredWeight = run.measuredBytes+run.measuredBytes/4, plan.weight
 			}
 			if errors.Is(err, chunkstore.ErrFull) && len(run.parts) > 0 {
 				c.refused.recordRefusal(c.term.Now(), c.capacity.getReportedFillPercent(clusterMap), plan.size)
@@ -305,7 +306,7 @@ func (c *Checkpointer) recordSuccess(run *checkpointRun) {
 	}
 	c.isAwaitedByParent, c.requiredBytes, c.refused = false, 0, refusedRun{}
 	if run.storedBytes > run.allowance {
-		c.requiredBytes, c.measuredTileCount = run.storedBytes, run.tileCount
+		c.requiredBytes, c.measuredWeight = run.storedBytes, run.weight
 	}
 	c.pacer.RecordRun()
 }
@@ -331,4 +332,9 @@ func (c *Checkpointer) requestBase(part chunkstore.SegmentID) {
 	if current, _ := c.state.GetSegments().FindLoaded(part); current != nil && current.LiveBytes > 0 && c.runner.countRunning(jobCheckpoint) == 0 {
 		c.needsBase = true
 	}
+}
+
+// getRecordWeight returns the size of the records that locate a shard's tiles and versions, in entries.
+func getRecordWeight(totals state.Totals) int64 {
+	return totals.CountTileRecords() + totals.Indexed.Bytes/entrySize
 }

@@ -100,8 +100,12 @@ func (b *BlockUpdate) ConvertEntry(target *Record, entry Entry) {
 }
 
 // RemoveTile removes the indexed tile of entry from its block. If that was the last, it removes and returns the block.
+// Afterwards entry has the current page, which may have moved since it was read.
 func (b *BlockUpdate) RemoveTile(entry *Entry) (emptied *Block) {
 	block := b.loaded[entry.block.LastKey]
+	if entry.block.Page != block.Page {
+		entry.block = new(block.Block)
+	}
 	block.removeTile(entry.ordinal)
 	b.markChanged(block.LastKey)
 	if block.CountLiveTiles() > 0 {
