@@ -23,8 +23,8 @@ const (
 	minUrgentFreeBytes = 16 * checkpoint.SmallestRunSize
 	// freeDelayDivisor gives the share of the reclaim time for which a free may wait for the next run.
 	freeDelayDivisor = 16
-	// A base is due once the blocks that were removed since the last are a deadBlockDivisor-th of the chain, which has parity too.
-	deadBlockDivisor = 3
+	// A base is due once the blocks that were removed since the last exceed the others, and a deadBlockDivisor-th of the chain.
+	deadBlockDivisor = 8
 	// The map is compared with the checkpoint's after a change, and after mapCheckInterval. It is written
 	// at up to mapBytesPerSecond, unless a credential is created or revoked, or the node secret changes.
 	mapCheckInterval  = 10 * time.Second
@@ -251,7 +251,7 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 		plan.allowance = c.budget.GetAllowance(usage)
 	}
 	// The records of blocks are too large for their count to show the garbage in the chain.
-	hasDeadBlocks := c.peakBlockBytes-totals.Indexed.Bytes > max(plan.size.chainBytes/deadBlockDivisor, checkpoint.SmallestRunSize)
+	hasDeadBlocks := c.peakBlockBytes-totals.Indexed.Bytes > max(totals.Indexed.Bytes, plan.size.chainBytes/deadBlockDivisor, checkpoint.SmallestRunSize)
 	plan.isBase = plan.isBase || hasDeadBlocks && plan.allowance >= maxStripeCost*entrySize*(plan.weight+previous.OtherRecordCount)
 	plan.isBase = plan.isBase || previous.IsBaseDue(totals.CountTileRecords()) && plan.allowance >= previous.EstimateBaseSize(totals.CountTileRecords(), plan.size.chainBytes)
 	return plan
