@@ -12,6 +12,7 @@ shift 2
 stop_all() {
   jobs -p | xargs -r kill 2>/dev/null || true
   for site in main backup; do "$stripeseal" cluster down --dir "$directory/$site" >/dev/null; done
+  cat "$directory/follower.log" >&2
   rm -rf "$directory"
 }
 ip link set lo up
@@ -72,4 +73,3 @@ wait_until_current
 elapsed=$(print_elapsed "$started_at")
 query_backup "\"catch-up: \(.tile_count - $stored_count) tiles in $elapsed s, \((.tile_count - $stored_count) / $elapsed | round) a second\""
 "$stripeseal" import --dir "$directory/backup" s3://slides slides --delete --dry-run --source-endpoint https://127.0.0.1:2007 --source-ca "$(query_main .ca_file)" 2>/dev/null | tail -1
-cat "$directory/follower.log" >&2
