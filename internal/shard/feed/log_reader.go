@@ -18,7 +18,7 @@ import (
 
 const (
 	// A page ends with the record with which its changes exceed maxPageSize, or those that it has read maxScanSize.
-	maxPageSize, maxScanSize = 128 << 10, 8 << 20
+	maxPageSize, maxScanSize = 1 << 20, 8 << 20
 	// pollInterval is the least time between two reads of one waiting request.
 	pollInterval = 50 * time.Millisecond
 	// maxSyncWait is how long a response waits for a sync. An unavailable shard then delays no other's changes further.

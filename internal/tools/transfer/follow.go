@@ -27,8 +27,8 @@ import (
 const (
 	// A round takes pages of the feed until it has maxRoundRangeCount ranges.
 	maxRoundRangeCount = 1 << 16
-	// maxRoundSlideCount bounds the changes without ranges, so that a comparison saves its cursor often.
-	maxRoundSlideCount = 256
+	// minRoundSlideCount is the least follower.slideLimit.
+	minRoundSlideCount = 256
 	// retryIntervalCount is the intervals after which the failed tiles are tried again.
 	retryIntervalCount    = 6
 	maxLoggedFailureCount = 10
@@ -67,6 +67,8 @@ type follower struct {
 	nextRetryAt time.Time
 	// incomplete has the last change of each incomplete slide, by its name in the destination.
 	incomplete map[string]time.Time
+	// slideLimit bounds the whole slides of a round, so that a comparison saves its cursor often. It grows while they are small.
+	slideLimit int
 	// scanned is the rest of the running delete scan's page, or nil.
 	scanned               *client.ChangePage
 	isScanning, isCopying bool
@@ -91,7 +93,7 @@ func FollowBucket(ctx context.Context, store *client.Client, job Follow) error {
 		return err
 	}
 	job.Source.EnableBatchReads()
-	f := &follower{Follow: job, store: store}
+	f := &follower{Follow: job, store: store, slideLimit: minRoundSlideCount}
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -312,7 +314,7 @@ func (f *follower) readChanges(ctx context.Context) (joined client.ChangePage, e
 		PartitionIndex: f.Partition.Index, PartitionCount: f.Partition.Count,
 	}
 	joined.HasMore = true
-	for rangeCount, slideCount := 0, 0; joined.HasMore && rangeCount < maxRoundRangeCount && slideCount < maxRoundSlideCount; {
+	for rangeCount, slideCount := 0, 0; joined.HasMore && rangeCount < maxRoundRangeCount && slideCount < f.slideLimit; {
 		page, err := f.Source.ReadChanges(ctx, options)
 		if errors.Is(err, client.ErrCursorExpired) {
 			f.suspendDeletes(fmt.Sprintf("the source refused the cursor at %s: %v", formatNow(), err))
@@ -360,6 +362,11 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 		if change.IsPurge {
 			f.requestDeleteScan(change.Slide)
 		}
+	}
+	if page.HasMore && finished.foundCount < maxRoundRangeCount {
+		f.slideLimit = min(2*max(f.slideLimit, len(page.Changes)), maxRoundRangeCount)
+	} else {
+		f.slideLimit = max(f.slideLimit/2, minRoundSlideCount)
 	}
 	if f.progress.IsComparing {
 		finished.addedCount = finished.foundCount

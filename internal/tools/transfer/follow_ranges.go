@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
@@ -20,6 +21,22 @@ import (
 
 // listingConcurrency is the listings of ranges in flight.
 const listingConcurrency = 16
+
+// keySet has the hashes of the first maxKeySetSize keys that were added.
+type keySet map[xxh3.Uint128]struct{}
+
+const maxKeySetSize = 1 << 21
+
+func (s keySet) add(key string) {
+	if len(s) < maxKeySetSize {
+		s[xxh3.HashString128(key)] = struct{}{}
+	}
+}
+
+func (s keySet) contains(key string) bool {
+	_, isAdded := s[xxh3.HashString128(key)]
+	return isAdded
+}
 
 // rangeSet collects ranges within the followed directory.
 type rangeSet struct {
@@ -135,8 +152,8 @@ func (i *bucketImporter) listDestinationRanges(ctx context.Context, ranges []til
 	return page, nil
 }
 
-// listChangedObjects yields the source's objects in ranges, in no order.
-func (i *bucketImporter) listChangedObjects(ctx context.Context, ranges []tile.SlideRange) iter.Seq2[[]s3client.Entry, error] {
+// listChangedObjects yields the source's objects in ranges, in no order, and adds them to keys.
+func (i *bucketImporter) listChangedObjects(ctx context.Context, ranges []tile.SlideRange, keys keySet) iter.Seq2[[]s3client.Entry, error] {
 	return func(yield func([]s3client.Entry, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -155,6 +172,7 @@ func (i *bucketImporter) listChangedObjects(ctx context.Context, ranges []tile.S
 		for tiles := range pages {
 			entries := make([]s3client.Entry, 0, len(tiles))
 			for _, listed := range tiles {
+				keys.add(listed.Key)
 				entries = append(entries, s3client.Entry{
 					Key: listed.Key, Size: listed.Size, ETag: formatETag(listed.MD5, listed.PartCount), ModifiedAt: time.UnixMilli(listed.ModifiedAt).UTC(),
 				})
@@ -170,10 +188,13 @@ func (i *bucketImporter) listChangedObjects(ctx context.Context, ranges []tile.S
 }
 
 // findAbsentKeys returns those of the destination's tiles, which are in ranges, that a listing of the source lacks.
-func (i *bucketImporter) findAbsentKeys(ctx context.Context, ranges []tile.SlideRange, page protocol.SlideRangePage) ([]string, error) {
-	isAbsent := make(map[string]bool, len(page.Tiles))
+// It needs no request if listed has them all.
+func (i *bucketImporter) findAbsentKeys(ctx context.Context, ranges []tile.SlideRange, page protocol.SlideRangePage, listed keySet) ([]string, error) {
+	isAbsent := map[string]bool{}
 	for _, stored := range page.Tiles {
-		isAbsent[stored.Key] = true
+		if !listed.contains(stored.Key) {
+			isAbsent[stored.Key] = true
+		}
 	}
 	// The rest of each range belongs to the next page.
 	ranges = slices.Clone(ranges)
@@ -183,14 +204,14 @@ func (i *bucketImporter) findAbsentKeys(ctx context.Context, ranges []tile.Slide
 		}
 	}
 	for len(ranges) > 0 && len(isAbsent) > 0 {
-		listed, err := i.listSourceRanges(ctx, ranges)
+		source, err := i.listSourceRanges(ctx, ranges)
 		if err != nil {
 			return nil, err
 		}
-		for _, present := range listed.Tiles {
+		for _, present := range source.Tiles {
 			delete(isAbsent, present.Key)
 		}
-		ranges = listed.Remaining
+		ranges = source.Remaining
 	}
 	var keys []string
 	for _, stored := range page.Tiles {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
 	"sync"
 
 	"stripeseal/client"
@@ -28,6 +27,8 @@ type round struct {
 	events map[string]client.Event
 	// markers is the completion markers in the changed ranges, by slide.
 	markers map[string]s3client.Entry
+	// listed is keys that the last copyRanges has found in the source.
+	listed keySet
 
 	mutex sync.Mutex
 	// changedLocalities has those in which the round has written or deleted a tile.
@@ -118,8 +119,9 @@ func (r *round) applyChanges(ctx context.Context, changes []client.Change, retri
 func (f *follower) newRangeSet() *rangeSet { return &rangeSet{directory: f.SourceLocation.Prefix} }
 
 func (r *round) copyRanges(ctx context.Context, ranges []tile.SlideRange, addMarker func(string, s3client.Entry)) error {
+	r.listed = keySet{}
 	return r.importer.copyAllButMarkers(ctx, func(ctx context.Context) iter.Seq2[[]s3client.Entry, error] {
-		return r.importer.listChangedObjects(ctx, slices.Clone(ranges))
+		return r.importer.listChangedObjects(ctx, slices.Clone(ranges), r.listed)
 	}, addMarker)
 }
 
@@ -130,7 +132,7 @@ func (r *round) deleteRanges(ctx context.Context, ranges []tile.SlideRange) erro
 	}
 	i := r.importer
 	err := visitRanges(ctx, i.listDestinationRanges, slices.Clone(ranges), func(ctx context.Context, ranges []tile.SlideRange, page protocol.SlideRangePage) error {
-		keys, err := i.findAbsentKeys(ctx, ranges, page)
+		keys, err := i.findAbsentKeys(ctx, ranges, page, r.listed)
 		if err != nil || len(keys) == 0 {
 			return err
 		}
@@ -153,77 +155,3 @@ func (r *round) deleteRanges(ctx context.Context, ranges []tile.SlideRange) erro
 	}
 	return err
 }
-
-// completeSlides writes the markers. Each was listed before its whole slide is compared here, so the destination then has
-// all that preceded it, in whichever order and partition the feed delivers those changes.
-func (r *round) completeSlides(ctx context.Context) error {
-	markers, err := r.selectMarkers(ctx)
-	if err != nil || len(markers) == 0 {
-		return err
-	}
-	own, related := r.newRangeSet(), r.newRangeSet()
-	for _, slide := range markers {
-		own.addRange(slide, "", "")
-		if err := r.addRelatedRanges(ctx, related, slide); err != nil {
-			return err
-		}
-	}
-	r.importer.getUnreadable = getNoUnreadable
-	if err := r.copyRanges(ctx, slices.Concat(own.ranges, related.ranges), func(string, s3client.Entry) {}); err != nil {
-		return err
-	}
-	if err := r.deleteRanges(ctx, own.ranges); err != nil {
-		return err
-	}
-	r.importer.policy.rewritesEqual = true
-	for _, slide := range markers {
-		r.importer.markers.markers[slide] = r.markers[slide]
-	}
-	return r.importer.copyMarkers(ctx)
-}
-
-// selectMarkers returns the slides whose markers differ in the destination, and the completed ones whose equal marker is
-// there already: a change of this round has ended their completion.
-func (r *round) selectMarkers(ctx context.Context) (slides []string, err error) {
-	var others []s3client.Entry
-	for slide, marker := range r.markers {
-		if r.events[slide] == client.EventCompleted && r.changedLocalities[tile.GetLocalityPrefix(slide)] {
-			slides = append(slides, slide)
-		} else {
-			others = append(others, marker)
-		}
-	}
-	for part := range slices.Chunk(others, protocol.SlideRangePageSize) {
-		copies, err := r.importer.planCopies(ctx, part)
-		if err != nil {
-			return nil, err
-		}
-		for _, planned := range copies {
-			slide, _ := getMarkedSlide(planned.listed.Key)
-			slides = append(slides, slide)
-		}
-	}
-	return slides, nil
-}
-
-// addRelatedRanges adds what a reader of slide expects in other slides: the descriptor of a Deep Zoom slide, and the named
-// directories in a Zarr.
-func (r *round) addRelatedRanges(ctx context.Context, related *rangeSet, slide string) error {
-	if descriptor, isDeepZoom := getDescriptorKey(slide); isDeepZoom {
-		related.addKey(descriptor)
-	}
-	if !isZarr(slide) || !strings.HasPrefix(slide, r.SourceLocation.Prefix) {
-		return nil
-	}
-	for options := (client.ChangeOptions{Prefix: slide, IsPresentOnly: true}); ; {
-		page, err := r.Source.ReadChanges(ctx, options)
-		for _, change := range page.Changes {
-			related.addRange(change.Slide, "", "")
-		}
-		if options.Cursor = page.Cursor; err != nil || !page.HasMore {
-			return err
-		}
-	}
-}
-
-func isZarr(slide string) bool { return strings.Contains(strings.ToLower(slide), ".zarr/") }

@@ -31,7 +31,7 @@ func TestFollow(t *testing.T) {
 var followTests = map[string]func(*sitePair){
 	"layouts": testFollowedLayouts, "prefix": testFollowedPrefix, "markers": testMarkerFollowsItsSlide, "emptied": testEmptiedSource,
 	"replaced": testReplacedSource, "held": testFailedTileStopsTheTime, "purged": testPurgedNames, "owners": testOneOwnerAndFailover,
-	"once": testPlainImportCompletesSlides,
+	"stale": testStaleMarker, "once": testPlainImportCompletesSlides,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -111,6 +111,27 @@ func testMarkerFollowsItsSlide(p *sitePair) {
 	if events, incomplete := p.listEvents(), p.getBackup().IncompleteSlides; events["a/S_files/"] != client.EventCompleted ||
 		events["Z.zarr/"] != client.EventCompleted || events["T_files/"] != client.EventChanged || slices.Contains(incomplete, "a/S_files/") {
 		p.t.Fatalf("the backup's slides are %q, and the incomplete ones %q", events, incomplete)
+	}
+}
+
+func testStaleMarker(p *sitePair) {
+	slides := []string{"S_files/", "Z.zarr/", "cases/0017/"}
+	for _, name := range []string{"0/a", "_SUCCESS", "0/b"} {
+		for _, slide := range slides {
+			p.putTiles(p.main, "content", slide+name)
+		}
+	}
+	p.startFollower(nil)
+	for _, expected := range []client.Event{client.EventChanged, client.EventCompleted} {
+		p.requireMirror()
+		for _, slide := range slides {
+			if event := p.listEvents()[slide]; event != expected {
+				p.t.Fatalf("the backup's slide %q is %s, expected %s", slide, event, expected)
+			}
+		}
+		for _, slide := range slides {
+			p.putTiles(p.main, "", slide+"_SUCCESS")
+		}
 	}
 }
 
