@@ -18,3 +18,23 @@ Only the chosen options were built, unless a number is given.
 | Purges | A timer of the undelete period: a purge of a short prefix would then erase a delete of the last minute. | It waits until nothing under its prefix is retained. |
 
 A wrong guess: that a forced recovery of the control group keeps the table. It keeps only the map, which a planted bug showed by being missed. The bucket's record now says that it is a backup, and a follower whose record was lost starts suspended.
+
+## Measurements
+
+docs/performance.md has the table. The machine had a load of 60 to 220.
+
+| Change | Before | After |
+|---|---|---|
+| Pages of the feed from 128 KiB to 1 MiB; one directory for each tile, 3,000 tiles a second | Highest lag 47 s, catch-up 2,200 a second | 8.5 s, 5,600 |
+| No second listing of the source for keys that the first has; `flat` | Highest lag 20 s (load 140) | 10 s (load 80), so a part of that is the machine |
+
+I first suspected the catalog's commits for the slow layout. Timing each step showed rounds of 15,000 tiles a second, and the rest in 190 sequential pages of the feed.
+At 360 tiles a second, 72 MB of the scanners' 97 MB were staged.
+
+## Open
+
+- One directory for each tile is staged, at 3.7x, and catches up at only 1.8 times the peak share. Batches by shard would need far more memory or a longer interval.
+- A flat directory is one partition. A round is a barrier, so a huge object or an unavailable shard delays the partition.
+- The follower itself does not run in the simulation, which has no HTTP. Its state and the listing of ranges do.
+- Not measured: a real link, several partitions, a first comparison at scale.
+- The audit copy is not redacted by later purges. Holds arrive a few rounds after `complete_until`.
