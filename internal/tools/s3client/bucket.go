@@ -62,6 +62,8 @@ type Bucket struct {
 	leaders      leaderCache
 	// hasBatchReads is set by DetectBatchReads.
 	hasBatchReads bool
+	// objectErrorTimeout, unless 0, is how long a read of one object is retried while the source answers with an error.
+	objectErrorTimeout time.Duration
 }
 
 type endpoint struct {

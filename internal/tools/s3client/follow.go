@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
@@ -18,8 +19,9 @@ import (
 
 // This file has the requests that only a follower sends, to a Stripeseal source.
 
-// EnableBatchReads replaces DetectBatchReads for a source that is known to be Stripeseal.
-func (b *Bucket) EnableBatchReads() { b.hasBatchReads = true }
+// PrepareToFollow replaces DetectBatchReads for a source that is known to be Stripeseal. It also makes the read of an
+// unreadable tile fail early, since a follower tries it again later, and its other copies wait meanwhile.
+func (b *Bucket) PrepareToFollow() { b.hasBatchReads, b.objectErrorTimeout = true, 2*time.Second }
 
 // IsPermanent reports whether the source has refused a request for a reason that a repetition does not change.
 func IsPermanent(err error) bool {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -98,7 +99,14 @@ func (b *Bucket) OpenPart(ctx context.Context, listed Entry, number, partCount i
 // sendRequest sets body and Headers, and returns the Content-Range.
 func (r *Reader) sendRequest(input s3.GetObjectInput) (string, error) {
 	input.Bucket, input.Key = &r.bucket.config.Bucket, &r.listed.Key
-	output, err := sendRequest(r.ctx, r.bucket, func(target *endpoint) (*s3.GetObjectOutput, error) { return target.client.GetObject(r.ctx, &input) })
+	startedAt, timeout := time.Now(), r.bucket.objectErrorTimeout
+	output, err := sendRequest(r.ctx, r.bucket, func(target *endpoint) (*s3.GetObjectOutput, error) {
+		output, err := target.client.GetObject(r.ctx, &input)
+		if getStatusCode(err) >= http.StatusInternalServerError && timeout > 0 && time.Since(startedAt) > timeout {
+			return nil, errors.New(err.Error()) // Without its status, it is not retried.
+		}
+		return output, err
+	})
 	if err != nil {
 		return "", convertReadError(err)
 	}

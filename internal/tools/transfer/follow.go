@@ -29,8 +29,8 @@ const (
 	maxRoundRangeCount = 1 << 16
 	// minRoundSlideCount is the least follower.slideLimit.
 	minRoundSlideCount = 256
-	// retryIntervalCount is the intervals after which the failed tiles are tried again.
-	retryIntervalCount    = 6
+	// Failed tiles are tried again after retryDelayFactor times the interval, or the duration of a longer round.
+	retryDelayFactor      = 6
 	maxLoggedFailureCount = 10
 	maxTextLength         = 1000
 )
@@ -92,7 +92,7 @@ func FollowBucket(ctx context.Context, store *client.Client, job Follow) error {
 	if err := job.validate(); err != nil {
 		return err
 	}
-	job.Source.EnableBatchReads()
+	job.Source.PrepareToFollow()
 	f := &follower{Follow: job, store: store, slideLimit: minRoundSlideCount}
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -394,7 +394,7 @@ func (f *follower) runRound(ctx context.Context, changes []client.Change, retrie
 	}
 	if len(retriedKeys) > 0 || len(f.failedKeys) == 0 {
 		clear(f.failedKeys)
-		f.nextRetryAt = time.Now().Add(retryIntervalCount * f.Interval)
+		f.nextRetryAt = time.Now().Add(retryDelayFactor * max(f.Interval, time.Since(startedAt)))
 	}
 	maps.Copy(f.failedKeys, current.newFailures)
 	summary := current.importer.Summary

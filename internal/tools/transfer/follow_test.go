@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -31,7 +32,7 @@ func TestFollow(t *testing.T) {
 var followTests = map[string]func(*sitePair){
 	"layouts": testFollowedLayouts, "prefix": testFollowedPrefix, "markers": testMarkerFollowsItsSlide, "emptied": testEmptiedSource,
 	"replaced": testReplacedSource, "held": testFailedTileStopsTheTime, "purged": testPurgedNames, "owners": testOneOwnerAndFailover,
-	"stale": testStaleMarker, "once": testPlainImportCompletesSlides,
+	"stale": testStaleMarker, "expired": testMassDelete, "once": testPlainImportCompletesSlides,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -168,6 +169,21 @@ func testEmptiedSource(p *sitePair) {
 	p.backup.administer(p.t, control.AdminRequest{Action: control.ResetBackup, Bucket: p.bucket})
 	requireErrorText(p.t, p.startFollower(nil).wait(), "but the destination has tiles")
 	p.requireVersions("", expected)
+}
+
+func testMassDelete(p *sitePair) {
+	p.putTiles(p.main, "", formatKeys("kept/%d", 100)...)
+	for slide := range 4 {
+		p.putTiles(p.main, "", formatKeys(fmt.Sprint("deleted/s", slide, "/%d"), minSuspendedLoss/4+1000)...)
+	}
+	p.startFollower(nil)
+	p.waitUntilCurrent()
+	_, err := p.main.store.DeletePrefix(p.t.Context(), p.bucket, "deleted/", time.Time{})
+	requireNoError(p.t, err)
+	p.requireSuspension("lost over half")
+	if count := len(p.listVersions(p.backup, "deleted/")); count < 4000 {
+		p.t.Fatalf("the backup has kept %d deleted tiles, expected at least 4,000", count)
+	}
 }
 
 // The source's bucket is deleted and created again, with an older version of one tile and without another.
