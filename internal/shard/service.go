@@ -99,16 +99,18 @@ type Service struct {
 	shared                *leadership.Node
 	jobs                  *jobs.Node
 	stagingWindow         *sched.Semaphore
-	scanMemory            *sched.Semaphore
-	writes                activityMeter
-	readRates             *ratelimit.Limiter
-	removedUploads        removedUploads
-	emptied               emptiedDirectories
-	mapChanged            sched.Signal
-	indexShrunk           sched.Signal
-	refusals              refusalMonitor
-	ordering              *ordering.Node
-	handlers              map[rpc.Method]shardHandler
+	// expansionWindow has one unit for each of maxExpandingTileCount.
+	expansionWindow *sched.Semaphore
+	scanMemory      *sched.Semaphore
+	writes          activityMeter
+	readRates       *ratelimit.Limiter
+	removedUploads  removedUploads
+	emptied         emptiedDirectories
+	mapChanged      sched.Signal
+	indexShrunk     sched.Signal
+	refusals        refusalMonitor
+	ordering        *ordering.Node
+	handlers        map[rpc.Method]shardHandler
 
 	mutex    sync.RWMutex
 	replicas map[clustermap.ShardID]*shardReplica
@@ -130,13 +132,14 @@ func NewService(config Config) *Service {
 			SealMemory:       config.Memory.NewAccount(),
 			BackgroundMemory: config.Memory.NewAccount(),
 		},
-		stagingWindow: sched.NewSemaphore(config.Scheduler, stagingWindow),
-		scanMemory:    sched.NewSemaphore(config.Scheduler, scanMemorySize),
-		writes:        activityMeter{governor: config.Governor},
-		indexShrunk:   config.Scheduler.NewSignal(),
-		mapChanged:    config.Scheduler.NewSignal(),
-		refusals:      refusalMonitor{logger: config.Logger},
-		replicas:      map[clustermap.ShardID]*shardReplica{},
+		stagingWindow:   sched.NewSemaphore(config.Scheduler, stagingWindow),
+		scanMemory:      sched.NewSemaphore(config.Scheduler, scanMemorySize),
+		expansionWindow: sched.NewSemaphore(config.Scheduler, maxExpandingTileCount),
+		writes:          activityMeter{governor: config.Governor},
+		indexShrunk:     config.Scheduler.NewSignal(),
+		mapChanged:      config.Scheduler.NewSignal(),
+		refusals:        refusalMonitor{logger: config.Logger},
+		replicas:        map[clustermap.ShardID]*shardReplica{},
 	}
 	s.jobs.ExportMap, s.jobs.GetSecretDigest = config.ExportMap, config.GetSecretDigest
 	s.jobs.SlideIndex = config.SlideIndex

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -44,25 +45,46 @@ func (w *tileWriter) prepareWrite(write *state.WriteOperation, precondition *seq
 		}
 	}
 	slices.Sort(keys)
-	if !write.IsRestore() {
-		if err := checkExpansionSpace(w, keys); err != nil {
-			return err
+	records, err := w.jobs.Details.ReadRecords(keys)
+	keys = keys[:0]
+	for index := range records {
+		if records[index].Entry.IsIndexed() {
+			keys = append(keys, records[index].Key)
 		}
 	}
-	_, err := leadership.RunWhileLeading(w.term, func() (struct{}, error) {
+	if err == nil && len(keys) > 0 && !write.IsRestore() {
+		err = admitExpansion(w, len(keys), pins)
+	}
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	_, err = leadership.RunWhileLeading(w.term, func() (struct{}, error) {
 		records, err := w.jobs.Details.Expand(keys, caller{clusterMap: w.term.Maps.GetMap()}.getDetailsAccess())
 		return struct{}{}, w.ignoreLostDetails(records, err)
 	})
 	return err
 }
 
-// restoreSpaceFactor is the SSD space that a restore may take, in units of state.VersionTotals.EntryBytes: the live
-// entry, its alias, and what the store has not reclaimed yet.
-const restoreSpaceFactor = 3
+const (
+	// restoreSpaceFactor is the SSD space that a restore may take, in units of state.VersionTotals.EntryBytes: the live
+	// entry, its alias, and what the store has not reclaimed yet.
+	restoreSpaceFactor = 3
+	// maxExpandingTileCount bounds the indexed tiles that a node's leaders have admitted, and that no total has yet.
+	maxExpandingTileCount = 2 * deleteSliceCount
+)
 
-// checkExpansionSpace refuses a change of indexed tiles among keys, unless this node's SSD could then still take the
-// restore of all its retained tiles. Their versions are 15 times as large as their blocks.
-func checkExpansionSpace(w *tileWriter, keys []tile.RoutingKey) error {
+// admitExpansion refuses a change of tileCount indexed tiles, unless this node's SSD could still take the restore of all
+// its retained tiles. Their versions are 15 times as large as their blocks. The admission ends with pins.
+func admitExpansion(w *tileWriter, tileCount int, pins *writePins) error {
+	window, weight := w.service.expansionWindow, int64(min(tileCount, maxExpandingTileCount))
+	if !window.Acquire(context.Background(), weight, sequencer.AdmissionTimeout) {
+		return protocol.NewError(protocol.StatusOverloaded, "too many tiles of slide indexes are being deleted or overwritten")
+	}
+	releaseKeys := pins.release
+	pins.release = func() {
+		releaseKeys()
+		window.Release(weight)
+	}
 	var requiredSize int64
 	for _, view := range w.service.listViews() {
 		view.RLock()
@@ -71,10 +93,6 @@ func checkExpansionSpace(w *tileWriter, keys []tile.RoutingKey) error {
 	}
 	if w.term.Replica.GetSpareSSDSize() >= requiredSize && w.term.Replica.HasSSDSpace() {
 		return nil
-	}
-	records, err := w.jobs.Details.ReadRecords(keys)
-	if err != nil || !slices.ContainsFunc(records, func(record tileindex.Record) bool { return record.Entry.IsIndexed() }) {
-		return err
 	}
 	return protocol.NewError(protocol.StatusFull, "the SSDs of shard %d have no space to retain more deleted or overwritten tiles; "+
 		"restore or purge the retained ones, or wait for the end of their undelete period", w.term.ID)

@@ -29,6 +29,8 @@ Only the chosen ones were built.
 - `PurgeName` erases the dead tiles of longer names too, which was harmless. For retained tiles it must select exactly.
 - A tester, a model, filled the SSDs with one `delete --all` of an indexed bucket: 17 MB of index became 1,176 MB, and the restore was refused. The leader now refuses to expand tiles unless three times the
   raw size of its node's retained entries is still spare. That is a guard, and such a delete stops part of the way. Retained blocks would be the cure.
+  The first guard passed its simulation and failed that script: 100 slides were admitted in parallel before any was counted, so 70,656 tiles were expanded. With 2,048 in flight for each node it stops at 25,932,
+  other buckets take puts, and the restore succeeds. On those SSDs of 256 MiB, one node refused writes just after the restore; I did not measure for how long.
 - The same tester found that a partly deleted slide stayed incomplete after its restore, and that a stale marker completed one.
 - Deleting an unreadable tile is the documented way to let a broken segment be salvaged. With a period the tile stayed live, and so did the segment's live bytes, which were the trigger. My first test of the fix passed
   from the leader's cache, and I first blamed its later failure on a large object.

@@ -401,8 +401,12 @@ func TestRestoreCompletesNoSlideThatHadChangedAfterItsMarker(t *testing.T) {
 // The version of an indexed tile takes far more of the SSDs than its block did.
 func TestDeleteOfIndexedTilesLeavesSSDSpaceForTheirRestore(t *testing.T) {
 	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
-		const tileCount = 4000
-		tiles := h.newSlide(h.name+"_files", tileCount)
+		// The slides are deleted in parallel.
+		const slideCount, tileCount = 8, 8 * 1000
+		var tiles []client.Tile
+		for index := range slideCount {
+			tiles = append(tiles, h.newSlide(fmt.Sprint(h.name, "/slide-", index), tileCount/slideCount)...)
+		}
 		for index := range tiles {
 			note := strings.Repeat("n", 1900)
 			tiles[index].Attributes, h.tiles[tiles[index].Key] = newNote(note), modelTile{content: tiles[index].Data, note: note}
