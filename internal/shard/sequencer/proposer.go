@@ -19,6 +19,11 @@ const (
 	maxRoundInterval = 2 * time.Millisecond
 	// maxAlignedCount operations share enough, and do not wait for the aligned round.
 	maxAlignedCount = 32
+	// Between these operations a second, around a node's peak share of 342, the commit window shares as many blocks. Aligned
+	// rounds would save 8% of the CPU time and add 5 ms to the p99 of puts. Above them, the CPU limits that p99.
+	minUnalignedRate, maxUnalignedRate = 200, 1200
+	// rateInterval is the time over which a rateMeter counts.
+	rateInterval = 500 * time.Millisecond
 	// wakeTolerance exceeds the difference between two conversions of a wall time to a monotonic one.
 	wakeTolerance = 10 * time.Microsecond
 )
@@ -31,6 +36,24 @@ type round struct {
 	isAligned bool
 }
 
+// rateMeter counts operations in consecutive intervals.
+type rateMeter struct {
+	interval             time.Duration
+	count, previousCount int
+}
+
+// addOperation returns the operations a second in the last whole interval, or in the current one if that has more.
+func (m *rateMeter) addOperation(now time.Duration) int {
+	switch interval := now / rateInterval; {
+	case interval == m.interval+1:
+		*m = rateMeter{interval: interval, previousCount: m.count}
+	case interval != m.interval:
+		*m = rateMeter{interval: interval}
+	}
+	m.count++
+	return max(m.count, m.previousCount) * int(time.Second/rateInterval)
+}
+
 // Proposer proposes the queued operations of all sequencers of a node, in rounds. The shards of a
 // leader have the same followers, so a round costs one message for each. See journal/decisions/proposal-rounds.md.
 type Proposer struct {
@@ -41,10 +64,11 @@ type Proposer struct {
 	// waiting has each sequencer whose queue needs another round, once.
 	waiting []*Sequencer
 	// alignedTime is the aligned round for which alignedCount operations wait, unless isUrgent.
-	alignedTime  time.Duration
-	alignedCount int
-	isUrgent     bool
-	isRunning    bool
+	alignedTime   time.Duration
+	alignedCount  int
+	isUrgent      bool
+	isRunning     bool
+	operationRate rateMeter
 	// wakeTime is when the task checks for a round without a notification.
 	wakeTime time.Duration
 	// recent has the last rounds, oldest first, and lastStartTime the start of the last.
@@ -83,6 +107,8 @@ func (p *Proposer) planWakeup() time.Duration {
 // If the round need not wait, the caller's task runs it.
 func (p *Proposer) schedule(waiting *Sequencer, isFirst, mayWait bool) {
 	p.mutex.Lock()
+	rate := p.operationRate.addOperation(p.scheduler.Now())
+	mayWait = mayWait && (rate < minUnalignedRate || rate >= maxUnalignedRate)
 	wasUrgent := p.isUrgent && len(p.waiting) > 0
 	if isFirst {
 		p.waiting = append(p.waiting, waiting)

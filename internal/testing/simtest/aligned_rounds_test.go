@@ -12,24 +12,24 @@ import (
 	"stripeseal/internal/testing/simcluster"
 )
 
-var roundOptions = simcluster.Options{Seed: 1, NodeCount: 5, ShardCount: 5, IsThrottled: true}
+var roundOptions = simcluster.Options{Seed: 1, NodeCount: 5, ShardCount: 20, IsThrottled: true}
 
-// timePut writes a tile to one of 20 slides, as a gateway does for a connection that has been idle for idleTime.
+// timePut writes a tile to one of 200 slides, as a gateway does for a connection that has been idle for idleTime.
 func (r *trial) timePut(index int, idleTime time.Duration) time.Duration {
 	startedAt, remote := r.World.Now(), newRemoteCaller(r.Main, 0)
 	remote.timing.ConnectionIdleTime = idleTime
-	r.Require(r.observer.putTiles(router.WithCaller(background, remote), r.newTile(fmt.Sprintf("slide-%d/%d", r.random.IntN(20), index), 600)))
+	r.Require(r.observer.putTiles(router.WithCaller(background, remote), r.newTile(fmt.Sprintf("slide-%d/%d", r.random.IntN(200), index), 600)))
 	return r.World.Now() - startedAt
 }
 
-// runOpenLoopPuts returns the sorted latencies of count puts at the peak share of five nodes.
-func (r *trial) runOpenLoopPuts(firstIndex, count int) (latencies []time.Duration) {
+// runOpenLoopPuts returns the sorted latencies of count puts at rate a second. The peak share of five nodes is 1,500.
+func (r *trial) runOpenLoopPuts(firstIndex, count int, rate float64) (latencies []time.Duration) {
 	for index := range count {
 		r.Main.Go(func() {
 			latency := r.timePut(firstIndex+index, r.drawDuration(60*time.Millisecond))
 			latencies = append(latencies, latency)
 		})
-		r.Sleep(time.Duration(r.random.ExpFloat64() * float64(time.Second) / 1500))
+		r.Sleep(time.Duration(r.random.ExpFloat64() * float64(time.Second) / rate))
 	}
 	r.Sleep(50 * time.Millisecond)
 	if slices.Sort(latencies); len(latencies) != count {
@@ -43,17 +43,29 @@ func TestOpenLoopPutsShareSyncs(t *testing.T) {
 	const putCount = 1500
 	runTrial(t, roundOptions, func(r *trial) {
 		r.WaitUntilHealthy()
-		r.runOpenLoopPuts(0, putCount)
+		r.runOpenLoopPuts(0, putCount, 600)
 		syncCount := 0
 		r.onStep = func(step simcluster.Step) {
 			if step.Kind == simcluster.StepSSDSync {
 				syncCount++
 			}
 		}
-		latencies := r.runOpenLoopPuts(putCount, putCount)
-		// One sync in each period on each of five nodes is 0.42 for each put.
-		if p99 := latencies[putCount*99/100]; syncCount > putCount*6/10 || p99 > rounds.Period+4*time.Millisecond {
-			r.Fatalf("%d puts took %d syncs and had a p99 of %v, expected at most %d and 12 ms", putCount, syncCount, p99, putCount*6/10)
+		latencies := r.runOpenLoopPuts(putCount, putCount, 600)
+		// One sync in each period on each of five nodes is 1.04 for each put.
+		if p99 := latencies[putCount*99/100]; syncCount > putCount*14/10 || p99 > rounds.Period+4*time.Millisecond {
+			r.Fatalf("%d puts took %d syncs and had a p99 of %v, expected at most %d and 12 ms", putCount, syncCount, p99, putCount*14/10)
+		}
+	})
+}
+
+func TestPutsAtThePeakShareDoNotWaitForAlignedRounds(t *testing.T) {
+	t.Parallel()
+	const putCount = 1500
+	runTrial(t, roundOptions, func(r *trial) {
+		r.WaitUntilHealthy()
+		r.runOpenLoopPuts(0, 2*putCount, 1500)
+		if median := r.runOpenLoopPuts(2*putCount, putCount, 1500)[putCount/2]; median > 5*time.Millisecond {
+			r.Fatalf("the median is %v, expected at most 5 ms; aligned rounds take 6", median)
 		}
 	})
 }
@@ -63,7 +75,7 @@ func TestClockStepsDoNotDelayAlignedRounds(t *testing.T) {
 	const putCount = 300
 	runTrial(t, roundOptions, func(r *trial) {
 		r.WaitUntilHealthy()
-		r.runOpenLoopPuts(0, putCount)
+		r.runOpenLoopPuts(0, putCount, 600)
 		for step := range 4 {
 			r.Main.Go(func() {
 				r.Sleep(100 * time.Millisecond)
@@ -71,7 +83,7 @@ func TestClockStepsDoNotDelayAlignedRounds(t *testing.T) {
 					machine.Process.WallClockOffset = r.drawDuration(200*time.Millisecond) - 100*time.Millisecond
 				}
 			})
-			if worst := slices.Max(r.runOpenLoopPuts((step+1)*putCount, putCount)); worst > 2*rounds.Period {
+			if worst := slices.Max(r.runOpenLoopPuts((step+1)*putCount, putCount, 600)); worst > 2*rounds.Period {
 				r.Fatalf("a put took %v, expected at most %v", worst, 2*rounds.Period)
 			}
 		}
