@@ -11,7 +11,7 @@ import (
 
 // UpdateFollower is for `import --follow`. It returns the stored record after request, or nil. A request is safe to repeat.
 func (c *Client) UpdateFollower(ctx context.Context, request protocol.FollowerRequest) (*clustermap.Follower, error) {
-	if request.Follower.Sequence == 0 {
+	if clusterMap := c.maps.GetMap(); clusterMap == nil || !clusterMap.HasLevel(clustermap.Level3) {
 		if _, err := c.requireLevel3(ctx, nil, "import --follow"); err != nil {
 			return nil, err
 		}

@@ -3,15 +3,18 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 )
 
 type backupCommand struct {
-	Failover backupFailoverCommand `cmd:"" help:"Make a backup the main copy: stop its followers, enable the copied credentials and settings, and print what it may lack."`
+	Failover backupFailoverCommand `cmd:"" help:"Make a backup the main copy: stop its followers, enable the copied credentials, and print what it may lack."`
 	Reset    backupResetCommand    `cmd:"" help:"Discard the followers' state, a suspension and a failover. A running follower compares everything again."`
 }
 
@@ -20,14 +23,17 @@ type backupFlags struct {
 	Bucket string `required:"" help:"The bucket that import --follow writes."`
 }
 
-type backupFailoverCommand struct{ backupFlags }
+type backupFailoverCommand struct {
+	backupFlags
+	AppliesSettings bool `name:"apply-settings" help:"Also put the copied lifecycle rules, quota and lock in force. The rules delete tiles, and the lock is permanent, so run the command without this flag first, which prints them."`
+}
 
 func (c *backupFailoverCommand) Run(ctx context.Context) error {
 	before, err := c.administer(ctx, control.AdminRequest{Action: control.ListCredentials})
 	if err != nil {
 		return err
 	}
-	after, err := c.administer(ctx, control.AdminRequest{Action: control.FailOver, Bucket: c.Bucket})
+	after, err := c.administer(ctx, control.AdminRequest{Action: control.FailOver, Bucket: c.Bucket, AppliesSettings: c.AppliesSettings})
 	if err != nil {
 		return err
 	}
@@ -45,9 +51,24 @@ func (c *backupFailoverCommand) Run(ctx context.Context) error {
 	for _, backup := range current.Backups {
 		if backup.Bucket == c.Bucket {
 			backup.PrintDetails(table, math.MaxInt)
+			printStandby(table, backup.Standby)
 		}
 	}
 	return table.Flush()
+}
+
+func printStandby(table io.Writer, standby clustermap.StandbySettings) {
+	if len(standby.Lifecycle) == 0 && !standby.Quota.IsSet() && !standby.IsLocked {
+		return
+	}
+	fmt.Fprintf(table, "Not in force:\tquota %v, lock %v; check these settings of the source, and then repeat the command with --apply-settings\n", standby.Quota, standby.IsLocked)
+	for _, rule := range standby.Lifecycle {
+		condition := fmt.Sprint("at the age ", rule.Age)
+		if !rule.Date.IsZero() {
+			condition = "from " + rule.Date.Format(time.DateOnly)
+		}
+		fmt.Fprintf(table, "\ta lifecycle rule (enabled: %v) deletes the keys that start with %q %s\n", rule.IsEnabled, rule.Prefix, condition)
+	}
 }
 
 type backupResetCommand struct {

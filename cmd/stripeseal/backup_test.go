@@ -130,6 +130,11 @@ func TestFailoverKeepsCredentialsHoldsAndSettings(t *testing.T) {
 	requireSubstring(t, output, `incomplete slide "held/"`)
 	waitForStatusCode(t, http.StatusOK, nil, tileURL)
 	requireNoError(t, newS3Writer(t, backupCluster, scanner.AccessKey, scanner.SecretKey).putObject("new/1", "pixels"))
+	requireSubstring(t, output, `deletes the keys that start with "old/" at the age 24h`)
+	if bucket, err = backup.GetBucket(ctx, "slides"); err != nil || len(bucket.Lifecycle) > 0 || bucket.Policy.IsLocked {
+		t.Errorf("without --apply-settings, the bucket is %+v and %v, expected no rule and no lock", bucket, err)
+	}
+	requireSuccess(t, "backup", "failover", "--dir", backupDirectory, "--bucket", "slides", "--apply-settings")
 	if bucket, err = backup.GetBucket(ctx, "slides"); err != nil || !slices.Equal(bucket.Lifecycle, rules) || bucket.Quota.TileCount != 100 || !bucket.Policy.IsLocked {
 		t.Errorf("after the failover, the bucket is %+v and %v, expected the source's rules, quota and lock", bucket, err)
 	}

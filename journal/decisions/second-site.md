@@ -19,6 +19,9 @@ Only the chosen options were built, unless a number is given.
 
 A wrong guess: that a forced recovery of the control group keeps the table. It keeps only the map, which a planted bug showed by being missed. The bucket's record now says that it is a backup, and a follower whose record was lost starts suspended.
 
+An independent check found three losses of data, all from evidence that had aged. A round that waited through a forced recovery of the source deleted what that had lost; one that waited through a failover deleted the new tiles. I had checked the cursor and the owner only before a round, and now do before each write.
+And the failover enabled a copied expire-all rule unseen; it now needs a flag.
+
 ## Measurements
 
 docs/performance.md has the table. The machine had a load of 60 to 220.

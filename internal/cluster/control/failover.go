@@ -52,22 +52,21 @@ func planBackupChange(current *state, table followerTable, request *AdminRequest
 		changes, err := planBucketAndAccess(current, request.Bucket, &bucket, &access)
 		return changes, removal, err
 	}
-	changes, err := planFailover(current, request.Bucket, now)
+	changes, err := planFailover(current, request.Bucket, request.AppliesSettings, now)
 	return changes, nil, err
 }
 
-// planFailover activates the standby once, so that a repetition brings back no revoked credential.
-func planFailover(current *state, name string, now time.Time) (*delta, error) {
+// planFailover removes what it activates from the standby, so that a repetition brings back no revoked credential.
+func planFailover(current *state, name string, appliesSettings bool, now time.Time) (*delta, error) {
 	bucket, access := current.Buckets[name], current.access
-	if !bucket.Backup.FailedOverAt.IsZero() {
-		return current.newDelta(), nil
+	if bucket.Backup.FailedOverAt.IsZero() {
+		bucket.Backup.FailedOverAt = now.UTC()
 	}
-	activateStandby(&bucket, &access, name)
-	isLocking := bucket.Backup.Standby.IsLocked && !bucket.Policy.IsLocked && (bucket.Policy.Retention != 0 || bucket.Policy.UndeletePeriod != 0)
+	activateCredentials(&bucket, &access, name)
+	isLocking := appliesSettings && activateSettings(&bucket)
 	if isLocking {
 		bucket.Policy.IsLocked, bucket.Policy.Version, bucket.ClosedVersion = true, current.newDelta().Version, 0
 	}
-	bucket.Backup, access.Standby = clustermap.Backup{Version: bucket.Backup.Version, FailedOverAt: now.UTC()}, access.Standby.replace(name, nil)
 	changes, err := planBucketAndAccess(current, name, &bucket, &access)
 	if err == nil && isLocking {
 		changes.publishPolicy(name)

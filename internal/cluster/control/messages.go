@@ -126,8 +126,9 @@ type AdminRequest struct {
 	HoldTime time.Duration       `json:"hold_time,omitempty"`
 	// Settings has the durations that ChangeSettings replaces.
 	Settings clustermap.Settings `json:"settings,omitzero"`
-	// Bucket is for FailOver and ResetBackup.
-	Bucket string `json:"bucket,omitempty"`
+	// Bucket is for FailOver and ResetBackup. AppliesSettings makes FailOver put the clustermap.StandbySettings in force.
+	AppliesSettings bool   `json:"applies_settings,omitempty"`
+	Bucket          string `json:"bucket,omitempty"`
 	// Goal and PlannedBytes are for StartRebalance.
 	Goal         clustermap.RebalanceGoal `json:"goal,omitzero"`
 	PlannedBytes int64                    `json:"planned_bytes,omitempty"`

@@ -51,8 +51,8 @@ func planStandby(current *state, name string, bucket *clustermap.Bucket, standby
 	return &access, nil
 }
 
-// activateStandby replaces none of the bucket's own settings, and no credential that the cluster has.
-func activateStandby(bucket *clustermap.Bucket, access *accessRecord, name string) {
+// activateSettings replaces none of the bucket's own settings. It leaves the lock to its caller.
+func activateSettings(bucket *clustermap.Bucket) (needsLock bool) {
 	standby := bucket.Backup.Standby
 	if len(bucket.Lifecycle) == 0 {
 		bucket.Lifecycle = standby.Lifecycle
@@ -60,13 +60,18 @@ func activateStandby(bucket *clustermap.Bucket, access *accessRecord, name strin
 	if !bucket.Quota.IsSet() {
 		bucket.Quota = standby.Quota
 	}
-	var credentials map[string]clustermap.Credential
-	if bucket.Backup.CredentialCount > 0 { // Otherwise they are those of a deleted bucket.
-		credentials = access.Standby[name]
+	bucket.Backup.Standby = clustermap.StandbySettings{}
+	return standby.IsLocked && !bucket.Policy.IsLocked && (bucket.Policy.Retention != 0 || bucket.Policy.UndeletePeriod != 0)
+}
+
+// activateCredentials replaces no credential that the cluster has.
+func activateCredentials(bucket *clustermap.Bucket, access *accessRecord, name string) {
+	if bucket.Backup.CredentialCount > 0 { // Otherwise any are those of a deleted bucket.
+		credentials := cloneMap(access.Standby[name])
+		maps.Copy(credentials, access.Credentials)
+		access.Credentials = credentials
 	}
-	credentials = cloneMap(credentials)
-	maps.Copy(credentials, access.Credentials)
-	access.Credentials = credentials
+	bucket.Backup.CredentialCount, access.Standby = 0, access.Standby.replace(name, nil)
 }
 
 // planBucketAndAccess sets the bucket name, and access unless it is nil.

@@ -30,6 +30,8 @@ type Backup struct {
 	// HasOtherError is that of any partition. CredentialCount is the copied credentials that a failover enables.
 	HasOtherError   bool `json:"has_other_error,omitempty"`
 	CredentialCount int  `json:"credential_count"`
+	// Standby is the copied settings that are not in force.
+	Standby clustermap.StandbySettings `json:"standby,omitzero"`
 	// Suspension is that of the first partition that has one.
 	Suspension     string            `json:"suspension,omitempty"`
 	PartitionCount int               `json:"partition_count"`
@@ -99,7 +101,7 @@ func summarizeBackups(followers []clustermap.Follower, buckets map[string]cluste
 	}
 	for index := range backups {
 		state := buckets[backups[index].Bucket].Backup
-		backups[index].FailedOverAt, backups[index].CredentialCount = state.FailedOverAt, state.CredentialCount
+		backups[index].FailedOverAt, backups[index].CredentialCount, backups[index].Standby = state.FailedOverAt, state.CredentialCount, state.Standby
 	}
 	slices.SortStableFunc(backups, func(a, b Backup) int { return cmp.Compare(a.Bucket, b.Bucket) })
 	return backups

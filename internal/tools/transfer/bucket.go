@@ -57,6 +57,8 @@ type bucketImporter struct {
 	// maxLaterSize is that of s3client.Bucket.ReadBatch. A follower could otherwise never copy a tile that keeps changing.
 	// The copy gets the listed time, which the round of the later change corrects.
 	maxLaterSize int
+	// guard is the follower whose round this is, or nil.
+	guard *follower
 	// onCopied, unless nil, is called concurrently after each write.
 	onCopied func(objectCopy)
 	// failedDeleteCount is the part of progress.Summary.FailureCount that is no failed copy.

@@ -100,6 +100,9 @@ func (i *bucketImporter) repeatTileCopy(ctx context.Context, planned objectCopy,
 }
 
 func (i *bucketImporter) uploadCopies(ctx context.Context, copies []*tileCopy) error {
+	if err := i.confirmCopy(ctx, slices.ContainsFunc(copies, func(each *tileCopy) bool { return !each.condition.IfAbsent })); err != nil {
+		return err
+	}
 	results, _ := runWithRetries(ctx, copies, func(copies []*tileCopy) []client.Result {
 		tiles, planned := make([]client.Tile, len(copies)), make([]*objectCopy, len(copies))
 		for index, each := range copies {
@@ -139,5 +142,6 @@ func isConflict(err error) bool {
 // isFatalWriteError reports whether the destination would refuse the remaining tiles too, or has not answered in time.
 func isFatalWriteError(err error) bool {
 	isDenied := errors.Is(err, client.ErrDenied) && !isKeyProtected(err)
-	return isDenied || errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrFull) || errors.Is(err, client.ErrNoSuchBucket) || errors.Is(err, context.Canceled)
+	_, isUnconfirmed := errors.AsType[unconfirmedError](err)
+	return isUnconfirmed || isDenied || errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrFull) || errors.Is(err, client.ErrNoSuchBucket) || errors.Is(err, context.Canceled)
 }

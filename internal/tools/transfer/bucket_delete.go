@@ -250,8 +250,10 @@ func (i *bucketImporter) deleteIfAbsent(ctx context.Context, relativeKeys []stri
 		keys[index] = i.Destination.Prefix + key
 	}
 	results := make([]client.Result, len(keys))
-	if i.OnDryRun == nil {
-		results, _ = runWithRetries(ctx, keys, func(keys []string) []client.Result { return i.store.DeleteBatch(ctx, i.Destination.Bucket, keys) })
+	if i.OnDryRun == nil && len(keys) > 0 {
+		if results, err = i.deleteConfirmed(ctx, keys); err != nil {
+			return err
+		}
 	}
 	for index, result := range results {
 		switch {

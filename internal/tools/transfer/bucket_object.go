@@ -100,7 +100,7 @@ func (i *bucketImporter) streamObject(ctx context.Context, planned objectCopy) e
 		Verify: func(info *client.Info) (err error) {
 			isVerified, err = verifyETag(planned.listed, &content.Headers, info.MD5, 0, i.HasOpaqueETags)
 			info.Attributes = planned.getAttributes(&content.Headers)
-			return err
+			return cmp.Or(err, i.confirmCopy(ctx, !planned.condition.IfAbsent))
 		},
 	}
 	err = i.writeObjectIfUnchanged(ctx, &planned, func(ctx context.Context) (client.Info, error) {
@@ -155,7 +155,7 @@ func (i *bucketImporter) completeUpload(ctx context.Context, planned objectCopy,
 		return s3client.ErrNoParts
 	}
 	isVerified, err := verifyETag(planned.listed, &headers, md5.Sum(digests), len(parts), i.HasOpaqueETags)
-	if err == nil {
+	if err = cmp.Or(err, i.confirmCopy(ctx, !planned.condition.IfAbsent)); err == nil {
 		err = i.writeObjectIfUnchanged(ctx, &planned, func(ctx context.Context) (client.Info, error) {
 			return i.store.CompleteUploadAt(ctx, i.Destination.Bucket, planned.key, uploadID, parts, planned.getAttributes(&headers), planned.condition, planned.getModifiedAt())
 		})

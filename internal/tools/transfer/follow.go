@@ -60,6 +60,8 @@ type follower struct {
 	record clustermap.Follower
 	// progress may be ahead of what is stored. See saveProgress.
 	progress clustermap.FollowerProgress
+	// roundCursor is the one after the changes of the last round that has begun.
+	roundCursor string
 	// safeCursor and safeUntil are those of progress when failedKeys was last empty.
 	safeCursor  string
 	safeUntil   time.Time
@@ -151,6 +153,9 @@ func (f *follower) runCycle(ctx context.Context) (hasMore bool, err error) {
 	}
 	if err == nil && !hasMore {
 		err = f.scanForDeletes(ctx, deadline)
+	}
+	if _, isUnconfirmed := errors.AsType[unconfirmedError](err); isUnconfirmed && f.handleRefusedCursor(err) {
+		hasMore, err = true, nil
 	}
 	if !f.hasReadFeed && (s3client.IsPermanent(err) || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrInvalid)) {
 		err = permanentError{err}
@@ -316,9 +321,7 @@ func (f *follower) readChanges(ctx context.Context) (joined client.ChangePage, e
 	joined.HasMore = true
 	for rangeCount, slideCount := 0, 0; joined.HasMore && rangeCount < maxRoundRangeCount && slideCount < f.slideLimit; {
 		page, err := f.Source.ReadChanges(ctx, options)
-		if errors.Is(err, client.ErrCursorExpired) {
-			f.suspendDeletes(fmt.Sprintf("the source refused the cursor at %s: %v", formatNow(), err))
-			f.startComparison()
+		if f.handleRefusedCursor(err) {
 			return client.ChangePage{HasMore: true}, nil
 		} else if err != nil {
 			return joined, fmt.Errorf("read the change feed of the source: %w", err)
@@ -341,7 +344,7 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 		return false, err
 	}
 	// The status must name a slide before any of its changes arrives. The save also stops a process that was replaced.
-	f.isCopying = true
+	f.isCopying, f.roundCursor = true, page.Cursor
 	if f.addIncomplete(page.Changes); len(page.Changes) > 0 || len(f.Copies) > 0 {
 		if err := f.saveProgress(ctx); err != nil {
 			return false, err
@@ -356,8 +359,10 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if err := f.removeFinished(ctx, page.Changes); err != nil {
+		return false, err
+	}
 	f.isCopying = false
-	f.removeFinished(page.Changes)
 	for _, change := range page.Changes {
 		if change.IsPurge {
 			f.requestDeleteScan(change.Slide)

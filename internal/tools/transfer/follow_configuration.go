@@ -95,6 +95,9 @@ func (f *follower) copyConfiguration(ctx context.Context, completeUntil time.Tim
 		return nil
 	}
 	source, err := f.readConfiguration(ctx)
+	if err == nil {
+		err = f.confirmWrite(ctx, true)
+	}
 	if err != nil {
 		return err
 	}

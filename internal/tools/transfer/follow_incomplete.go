@@ -2,14 +2,18 @@ package transfer
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/tools/s3client"
 )
 
 // This file maintains the incomplete slides that the backup's status names.
@@ -44,12 +48,14 @@ func (f *follower) getDestinationSlide(slide string) string {
 	return replaceDirectory(max(slide, f.SourceLocation.Prefix), f.SourceLocation.Prefix, f.Destination.Prefix)
 }
 
-// removeFinished removes the slides whose last change is a completion or a delete.
-func (f *follower) removeFinished(changes []client.Change) {
-	lastEvents := map[string]client.Event{}
+// removeFinished removes the slides whose last change is a completion or a delete, also if a purge has erased its name.
+func (f *follower) removeFinished(ctx context.Context, changes []client.Change) error {
+	lastEvents, purged := map[string]client.Event{}, map[string]bool{}
 	for _, change := range changes {
 		if !change.IsPurge {
 			lastEvents[change.Slide] = change.Event
+		} else {
+			purged[f.getDestinationSlide(change.Slide)] = true
 		}
 	}
 	for slide, event := range lastEvents {
@@ -57,6 +63,20 @@ func (f *follower) removeFinished(changes []client.Change) {
 			delete(f.incomplete, f.getDestinationSlide(slide))
 		}
 	}
+	directories := slices.Collect(maps.Keys(purged))
+	slides := slices.DeleteFunc(slices.Collect(maps.Keys(f.incomplete)), func(slide string) bool {
+		return !slices.ContainsFunc(directories, func(directory string) bool { return strings.HasPrefix(slide, directory) })
+	})
+	found, failures := make([]*s3client.Entry, len(slides)), make([]error, len(slides))
+	sched.RunLimited(sched.Real{}, len(slides), f.RequestCount, func(index int) {
+		found[index], failures[index] = f.Source.FindEntry(ctx, replaceDirectory(slides[index], f.Destination.Prefix, f.SourceLocation.Prefix))
+	})
+	for index, slide := range slides {
+		if found[index] == nil && failures[index] == nil {
+			delete(f.incomplete, slide)
+		}
+	}
+	return cmp.Or(failures...)
 }
 
 // listIncomplete sets the stored list: the slides with a failed tile, and then the most recent others. It forgets the rest.

@@ -52,7 +52,7 @@ func (f *follower) newRound(ctx context.Context) (*round, error) {
 		job.VisitUnreadable = nil
 	}
 	r.importer = newBucketImporter(ctx, f.store, job, progress.Observer{OnProgress: func(progress.Summary) {}, OnFailure: r.addFailure})
-	r.importer.maxLaterSize = f.store.GetMaxTileSize()
+	r.importer.guard, r.importer.maxLaterSize = f, f.store.GetMaxTileSize()
 	r.importer.onCopied = func(copied objectCopy) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()

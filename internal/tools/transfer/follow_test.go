@@ -32,7 +32,9 @@ func TestFollow(t *testing.T) {
 var followTests = map[string]func(*sitePair){
 	"layouts": testFollowedLayouts, "prefix": testFollowedPrefix, "markers": testMarkerFollowsItsSlide, "emptied": testEmptiedSource,
 	"replaced": testReplacedSource, "held": testFailedTileStopsTheTime, "purged": testPurgedNames, "owners": testOneOwnerAndFailover,
-	"stale": testStaleMarker, "expired": testMassDelete, "once": testPlainImportCompletesSlides,
+	"stale":      testStaleMarker,
+	"round-loss": testSourceIsReplacedDuringARound, "round-failover": testFailoverDuringARound,
+	"expired": testMassDelete, "once": testPlainImportCompletesSlides,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -211,6 +213,63 @@ func testReplacedSource(p *sitePair) {
 	p.requireMirror()
 }
 
+// interruptRound puts keys while no follower runs, and calls interrupt before the next one's first listing of the source.
+func (p *sitePair) interruptRound(keys []string, interrupt func()) runningFollower {
+	p.putTiles(p.main, "first", "a/1", "a/2", "a/3")
+	running := p.startFollower(nil)
+	p.requireMirror()
+	requireNoError(p.t, running.stop())
+	p.putTiles(p.main, "second", keys...)
+	isListing, isResumed := make(chan struct{}), make(chan struct{})
+	defer close(isResumed)
+	signalListing := sync.OnceFunc(func() { close(isListing) })
+	p.intercept.Store(new(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		if request.URL.Query().Has("ranges") {
+			signalListing()
+			<-isResumed
+		}
+		return false
+	}))
+	running = p.startFollower(nil)
+	select {
+	case <-isListing:
+	case <-time.After(followTimeout):
+		p.t.Fatal("the follower lists nothing")
+	}
+	interrupt()
+	return running
+}
+
+// The new source has lost a/2, and in one case has an older a/3, whose overwrite comes before any delete.
+func testSourceIsReplacedDuringARound(p *sitePair) {
+	for index, olderKeys := range [][]string{nil, {"a/3"}} {
+		p := newSitePair(p.t, p.main, p.backup, fmt.Sprint(p.bucket, index))
+		var expected map[string]string
+		p.interruptRound([]string{"a/0", "a/4"}, func() {
+			expected = p.listVersions(p.backup, "a/")
+			p.deleteTiles("a/0", "a/1", "a/2", "a/3", "a/4")
+			requireNoError(p.t, p.main.store.DeleteBucket(p.t.Context(), p.bucket), p.main.store.CreateBucket(p.t.Context(), p.bucket))
+			for _, key := range append(olderKeys, "b/1") {
+				_, err := p.main.store.Put(p.t.Context(), p.bucket, client.Tile{Key: key, Data: []byte("older"), ModifiedAt: time.Unix(1e9, 0)})
+				requireNoError(p.t, err)
+			}
+		})
+		p.requireSuspension("the source refused the cursor")
+		p.requireVersions("a/", expected)
+	}
+}
+
+func testFailoverDuringARound(p *sitePair) {
+	var expected map[string]string
+	running := p.interruptRound([]string{"a/0", "a/4"}, func() {
+		p.backup.administer(p.t, control.AdminRequest{Action: control.FailOver, Bucket: p.bucket})
+		p.putTiles(p.backup, "after the failover", "a/1", "a/15")
+		expected = p.listVersions(p.backup, "")
+	})
+	requireErrorText(p.t, running.wait(), "has failed over")
+	p.requireVersions("", expected)
+}
+
 func testFailedTileStopsTheTime(p *sitePair) {
 	p.putTiles(p.main, "first", "a/1", "a/2")
 	running := p.startFollower(nil)
@@ -247,6 +306,9 @@ func testPurgedNames(p *sitePair) {
 	requireNoError(p.t, err)
 	p.startFollower(nil)
 	p.requireMirror()
+	if incomplete := p.getBackup().IncompleteSlides; !slices.Contains(incomplete, "studies/two/S_files/") || strings.Contains(fmt.Sprint(incomplete), "one") {
+		p.t.Fatalf("the incomplete slides are %q, expected only those of the second study", incomplete)
+	}
 }
 
 func testOneOwnerAndFailover(p *sitePair) {
