@@ -13,7 +13,7 @@ live. These records are local and in no checkpoint. Four seeds in five page from
 at each checked status. It first ran on followers too, and failed in 5 of 16 seeds. I attribute that to snapshots that were not loaded yet, but did not confirm it.
 It now covers the leaders, and the stored state of the newest replica. Three planted bugs are caught by seeds 1, 3 and 3.
 
-**No time or memory was measured.** `BenchmarkLeaderScans` depended on the old map and is removed.
+`BenchmarkLeaderScans` depended on the old map and is removed.
 
 ## Still in proportion to stored data
 
@@ -23,3 +23,20 @@ It now covers the leaders, and the stored state of the newest replica. Three pla
 - A purge reads the shard's checkpoint and compacts its records. K17 is open.
 - A restart loads the slot tables. Leveling plans read all records, at longer intervals.
 - `overdue_reclaim_bytes` covers only the deadest 1,024 segments of a paged shard, and as many unreadable ones would stop its compaction.
+
+## The dense node
+
+docs/scale.md has the figures. The earlier generator seemed to hang because each slide had a table of its own, and `Store.Compact` writes one filler table for each.
+
+| Change | Restart with 22 million chunks | Load average |
+|---|---|---|
+| None | 9.3 s | 53 |
+| A radix sort, and no search for duplicates: the replay of one disk takes 2.8 s instead of 4.5 | 11.3 s; 9.0 s | 165; about 200 |
+| Slot tables load in the background | 9.3 s; 12.0 s | 80; 158 |
+| Replicas load eight at a time | 6.3 s, 5.5 s, 6.3 s, 6.1 s | 51 to 78 |
+
+The load differs too much to credit each change. I first blamed the slot tables alone. Goroutine dumps then showed the rest: 40 write histories, read one block at a time while the tables took the throttled SSD.
+Four disks that wrote their copies at once took the peak memory to 5.1 to 5.6 GiB, in three runs. They now take turns, and one run had 3.3.
+
+Not run: real sizes at the full count (94 GB), stripes of 19 (the generated ones have 7 or 8 chunks), a checkpoint of a dense shard, and a repair's plan for 150,000 segments.
+A leader whose key log is incomplete still writes a base, which is 2.3 GB there.

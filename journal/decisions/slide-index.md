@@ -38,12 +38,27 @@ to a retry. With a delay of seconds, a retry after a minute can get 500. The fin
 
 A bucket with an undelete period expands its tiles before it changes them; see undelete.md. Retained blocks could start at `blockEffects.deleteBlocks`.
 
+## Later measurements
+
+All on a machine that nine people shared, at load averages of 40 to 460.
+
+- **W1**, `amplification.sh` with 24 nodes, 4 shards, 2 MiB chunks and slides of 20,000 tiles. Without slide indexes and table copies: 1.205 by the counters and 1.206 by the kernel. With both: 1.212 and 1.214.
+  A first run with both had 1.212 and **1.269**, at a load average of 460 and beside another cluster on the same ext4. I did not trace those bytes.
+- **Cold reads.** `TestColdRequestsForIndexedTilesReadFewChunks` counts the chunk reads after a restart: one for a get, one for a head, none for an absent key. A tile that spans two chunks takes two.
+- **Flat keys.** The 181 B at 150,000 tiles did not repeat at larger sizes: 115 at 600,000 and 118 at 1.5 million. A dump of one node shows 76 B of blocks, 35 B of change feed, and no garbage.
+  So the index itself takes 83 B. The feed's part is bounded for the cluster. Exact keys cannot reach the goal of 60.
+- **Tables.** Each large slide has Pebble tables of its own, and its marker kept one for good: the generator made 7,272 for 8,000 slides. A slide now loses its boundaries 16 slides after its index, and small tables are merged.
+
+## A table needs no checkpoint after deletes
+
+A table that a delete had emptied counted as vacated, so each expiry forced a checkpoint: 3.58x with long keys, against 1.8x without indexing. It is now treated like the segments of its tiles, and costs 1.84x.
+A recovery that undoes the delete reads the trailers, or lists the tiles as unreadable. The first form of that fix used an entry's page from before a move in the same update; seed 18 found it.
+
+The rules for a new base counted records, so a chain of a few large deleted blocks stayed. A leader now compares the blocks' bytes with their peak in its term. A new leader does not know that peak.
+
 ## Open
 
-- The whole index exceeds the blocks by 4.6 B a tile for DeepZoom and by 98 B for flat keys. The cause is not known. Candidates: garbage below the threshold of
-  `ReclaimDeleted`, and what splits leave behind.
 - No decoded block is cached: an uncached lookup takes 85 to 100 µs, and 360 µs with flat keys. Each lookup of an absent key has one more seek in Pebble.
-- Not measured: seeks of a cold get, heads and listings of cold slides, W1 on 24 nodes (at 3+2, tables added 0.006x and trailers about as much), L1 during indexing or a slide's delete, 100 million tiles.
-- No test loses a listing table beyond its parity (`salvageTable`, `AreDetailsLost`), or adopts tiles that were indexed. A tile whose page and segment are both freed cannot be adopted.
-  `ExpireHistoryOperation`, `ReclaimDeleted` and the erasure of blocks from Pebble's files have no test of their own.
-- Tables check only the shard's ledger, not the node's budget. Dead pages count in `dead_bytes`. A split imports blocks tile by tile in memory.
+- Not measured: L1 during indexing or a slide's delete, and listings of cold slides.
+- No test adopts tiles that were indexed. A tile whose page and segment are both freed cannot be adopted. `ExpireHistoryOperation` and the erasure of blocks from Pebble's files have no test of their own.
+- Tables check only the shard's ledger, not the node's budget. With tiles of 150 bytes at 6+2, 1.5% stayed unindexed, probably for lack of it. Dead pages count in `dead_bytes`. A split imports blocks tile by tile in memory.

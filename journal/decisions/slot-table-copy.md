@@ -24,3 +24,8 @@
 
 Every second seed of `TestRandomFaults` has copies. `unlogged-chunk-write` is caught by seed 19, and two further planted bugs by their own tests.
 The tests that fill disks of 4 MiB have none, since the smallest area is 6.5% of those.
+
+## Cost
+
+Four disks of 5.5 million chunks each were restored 6 s after the start, with empty logs. The longest search is computed: 65,536 seeks, or 9 minutes. In a run of five turnovers on 24 nodes, copies and logs wrote 1 MiB of 11.5 GB.
+A full disk of 30 TB computes to 0.2% for frames and 0.5% for copies, if every chunk reuses a slot. No real raw device has run with a copy.
