@@ -22,6 +22,9 @@ A wrong guess: that a forced recovery of the control group keeps the table. It k
 An independent check found three losses of data, all from evidence that had aged. A round that waited through a forced recovery of the source deleted what that had lost; one that waited through a failover deleted the new tiles. I had checked the cursor and the owner only before a round, and now do before each write.
 And the failover enabled a copied expire-all rule unseen; it now needs a flag.
 
+The test that truncates 2% of the responses once timed out. One broken batch read became thousands of single reads, a truncated 404 among them ended the round, and each repetition was larger.
+A follower now resumes a batch read, takes a key that a whole one lacks as deleted, and retries a truncated error.
+
 ## Measurements
 
 docs/performance.md has the table. The machine had a load of 60 to 220.

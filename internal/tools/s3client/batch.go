@@ -123,16 +123,38 @@ func (r *countingReader) checkEndMarker(memberEnd int) error {
 	return err
 }
 
-// ReadBatch reads the objects of listed into contents, which have their sizes. It returns nil headers for
-// each one that it could not read, for any reason, so that a single read finds the cause. It accepts a later version of up to
-// maxLaterSize bytes unless that is 0, and then replaces the content, Size and ETag.
-func (b *Bucket) ReadBatch(ctx context.Context, listed []Entry, contents [][]byte, maxLaterSize int) []*Headers {
-	keys, results := make([]string, len(listed)), make([]*Headers, len(listed))
+// readMembersWithRetries is readMembers, but continues after a broken response, from the first key that it has not visited.
+func (b *Bucket) readMembersWithRetries(ctx context.Context, keys []string, visit func(index int, header *tar.Header, content io.Reader) error) (err error) {
+	start := 0
+	for range b.batchRetryCount + 1 {
+		offset := start
+		err = b.readMembers(ctx, keys[offset:], func(index int, header *tar.Header, content io.Reader) error {
+			err := visit(offset+index, header, content)
+			if err == nil {
+				start = offset + index + 1
+			}
+			return err
+		})
+		if err == nil || start == len(keys) || errors.Is(err, errKeyExists) || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+var errKeyExists = errors.New("a key exists")
+
+// ReadBatch reads the objects of listed into contents, which have their sizes. It returns nil headers for each one that
+// it could not read, for any reason, so that a single read finds the cause. isAbsent is as the result of FindAbsent.
+// It accepts a later version of up to maxLaterSize bytes unless that is 0, and then replaces the content, Size and ETag.
+func (b *Bucket) ReadBatch(ctx context.Context, listed []Entry, contents [][]byte, maxLaterSize int) (results []*Headers, isAbsent []bool) {
+	keys, results, isAbsent := make([]string, len(listed)), make([]*Headers, len(listed)), make([]bool, len(listed))
 	for index := range listed {
-		keys[index] = listed[index].Key
+		keys[index], isAbsent[index] = listed[index].Key, isMemberName(listed[index].Key)
 		listed[index].waitUntilReadable()
 	}
-	_ = b.readMembers(ctx, keys, func(index int, header *tar.Header, content io.Reader) error {
+	err := b.readMembersWithRetries(ctx, keys, func(index int, header *tar.Header, content io.Reader) error {
+		isAbsent[index] = false
 		var headers Headers
 		for record, value := range header.PAXRecords {
 			if name, isHeader := strings.CutPrefix(record, headerRecordPrefix); isHeader {
@@ -151,7 +173,10 @@ func (b *Bucket) ReadBatch(ctx context.Context, listed []Entry, contents [][]byt
 		}
 		return err
 	})
-	return results
+	if err != nil {
+		clear(isAbsent)
+	}
+	return results, isAbsent
 }
 
 // FindAbsent reports for each key whether a complete batch read has shown that it does not exist.
@@ -159,7 +184,7 @@ func (b *Bucket) ReadBatch(ctx context.Context, listed []Entry, contents [][]byt
 func (b *Bucket) FindAbsent(ctx context.Context, keys []string) []bool {
 	isAbsent := make([]bool, len(keys))
 	// The first member ends the read, since its content may be huge.
-	if b.readMembers(ctx, keys, func(int, *tar.Header, io.Reader) error { return errors.New("a key exists") }) == nil {
+	if b.readMembersWithRetries(ctx, keys, func(int, *tar.Header, io.Reader) error { return errKeyExists }) == nil {
 		for index, key := range keys {
 			isAbsent[index] = isMemberName(key)
 		}

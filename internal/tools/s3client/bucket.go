@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -64,6 +65,8 @@ type Bucket struct {
 	hasBatchReads bool
 	// objectErrorTimeout, unless 0, is how long a read of one object is retried while the source answers with an error.
 	objectErrorTimeout time.Duration
+	// batchRetryCount is the repetitions of a failed batch read, before single reads replace it.
+	batchRetryCount int
 }
 
 type endpoint struct {
@@ -161,14 +164,14 @@ func isMisconfigured(err error) bool {
 	return isUntrusted || errors.Is(err, http.ErrSchemeMismatch)
 }
 
-// isRetryable takes a failed request. One with the status 200 had a truncated or malformed body.
+// isRetryable takes a failed request. One with the status 200 had a truncated or malformed body, and a truncated error is retried too.
 func isRetryable(err error) bool {
 	if isMisconfigured(err) {
 		return false
 	}
 	_, isSent := errors.AsType[*smithyhttp.ResponseError](err)
 	status := getStatusCode(err)
-	return isSent && (status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
+	return isSent && (errors.Is(err, io.ErrUnexpectedEOF) || status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
 		status >= http.StatusInternalServerError && status != http.StatusNotImplemented)
 }
 

@@ -21,7 +21,9 @@ import (
 
 // PrepareToFollow replaces DetectBatchReads for a source that is known to be Stripeseal. It also makes the read of an
 // unreadable tile fail early, since a follower tries it again later, and its other copies wait meanwhile.
-func (b *Bucket) PrepareToFollow() { b.hasBatchReads, b.objectErrorTimeout = true, 2*time.Second }
+func (b *Bucket) PrepareToFollow() {
+	b.hasBatchReads, b.objectErrorTimeout, b.batchRetryCount = true, 2*time.Second, 2
+}
 
 // IsPermanent reports whether the source has refused a request for a reason that a repetition does not change.
 func IsPermanent(err error) bool {

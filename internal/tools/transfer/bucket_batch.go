@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
+	"stripeseal/internal/tools/progress"
 	"stripeseal/internal/tools/s3client"
 )
 
@@ -49,10 +50,16 @@ func (i *bucketImporter) readTiles(ctx context.Context, reads *errgroup.Group, c
 	for index, each := range copies {
 		listed[index], contents[index] = each.listed, each.content
 	}
-	for index, headers := range i.Source.ReadBatch(ctx, listed, contents, i.maxLaterSize) {
+	results, isAbsent := i.Source.ReadBatch(ctx, listed, contents, i.maxLaterSize)
+	for index, headers := range results {
 		target := copies[index]
 		target.listed, target.content = listed[index], contents[index]
 		if headers != nil && i.acceptTile(target, headers) == nil {
+			continue
+		}
+		// A follower gets the event of this delete, and any later put.
+		if isAbsent[index] && i.guard != nil {
+			i.AddSummary(progress.Summary{VanishedCount: 1})
 			continue
 		}
 		startLimited(ctx, reads, i.requests, 1, func() error {
