@@ -37,9 +37,28 @@ Every error but one is harmless: a pool that is small and reuses its oldest conn
 | p50; p99, ms | 6.4; 14.9 | 10.1; 16.4 | 7.3; 14.6 | 10.7; 18.8 |
 
 We expected 15% less CPU from the rounds alone, and got none: the clock samples still woke every node 750 times a second.
-Rounds save no bytes at the peak share, because a round's one frame ends in 2 KiB of padding, which the commit window fills with the next payload. At 5% of the share, journals write 3.40 instead of 3.61.
+Most of the second pair's gain is thus that of the samples. Rounds save no bytes at the peak share, because a round's one frame ends in 2 KiB of padding, which the commit window fills with the next payload. At 5% of the share, journals write 3.40 instead of 3.61.
 
 The planted bug is `aligned-round-without-wakeup`.
+
+## At which rates
+
+The first version aligned at any rate from 25 payloads a second. On a machine of its own, against 6ff2f6d9 in three alternating runs, the peak mix then took 0.54 of the CPU time.
+But a put's p99 rose from 9 to 17 ms at the peak share, and from 13 to between 19.5 and 23.4 ms at three times that. Its limit of 20 ms had no margin during a repair before.
+So we compared three variants of one binary, on 12 throttled RAM-backed nodes. The host withheld CPU time in the first run without rounds.
+
+| | No rounds (three runs) | Every 4 ms (two) | Every 8 ms (one) |
+|---|---|---|---|
+| Peak share: CPU for each operation, µs | 793, 599, 639 | 612, 557 | 574 |
+| Put p50; p99, ms | 5.9; 13.4, 10.2, 10.4 | 6.6; 11.1, 11.3 | 9.1; 14.9 |
+| Journal bytes for each byte | 2.15, 2.10, 2.11 | 2.36, 2.27 | 2.10 |
+| Four times the share: CPU, µs | 493, 423, 433 | 398, 412 | 372 |
+| Write p99 of the worst 5 s, ms | 2,081, 283, 17 | 22, 26 | 18 |
+
+So at the peak share, rounds buy about 8% of the CPU time for 5 ms of tail, and we do not use them from 200 to 1,200 operations a second for each node. That costs target C1 and keeps L1.
+Below that band they save bytes. Above it they save CPU, and no such run stalled; that evidence is thin. Machines that are short of CPU at the peak share might prefer rounds, and have no switch.
+
+The band first used the journal's rate of records. Rounds merge the puts of one shard into one record, so that rate fell and kept them on. It now counts the leader's operations.
 
 ## Applies and running writes
 
