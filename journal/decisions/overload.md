@@ -158,3 +158,30 @@ The derived signing key is now shared by connections, which was 3% of that profi
 
 `simtest/gateway_limit_test.go` runs the limiter in the simulation, behind a link of 800 puts a second. There a storm ends within 3 s of the pause, because a refusal costs nothing.
 Its first version stalled for a second in every three: the gateway was demoted as slow, and the 128 KiB probes of a slow node filled its link.
+
+## Final measurements
+
+`retry-storm.sh` with `DURATION_SECONDS=26`, alternately with 6ff2f6d9 on an otherwise idle 32-core machine. Four clusters ran at a time on a core each, and beside ours also `overload.sh`. Both releases had today's generator.
+The cells are the script's seconds to full service.
+
+| | Timeout of 1 s | 3 s | 6ff2f6d9, 1 s | 3 s |
+|---|---|---|---|---|
+| Gets | 8, 5, 5 | 8, 7, 6 | 29, and twice no result in 90 s | 29, and twice no result |
+| Puts | 18, 19, 7 | 7, 19, 17 | 21, 18, 21 | 20, 19, 12 |
+
+Our failures after the pause ended within 4 to 6 s in every put run. The four long results are a second episode at the end of the run: two had 92 and 212 failures, and two only a p99 above 1 s.
+A profile of the same cluster without a pause has the first memtable flushes and compactions of all six nodes in the same seconds, after about 20,000 puts, for 13% of the one core. That is the likely cause, and was not confirmed.
+On the shared machine the script gave 6 and 21 s for puts, and 22 and 15 s for gets, with failures throughout. Its cores have no steady capacity, but a storm that lasts when the capacity drops is not ruled out.
+
+| `overload.sh s3` at twice the load | Closed loop; served, puts a second |
+|---|---|
+| Shared machine, 3 cores | 8,675; 8,319. 10,658; 7,051. 10,056; 10,136. |
+| Idle machine, 4 cores, beside the storms | 7,750; 3,616. 8,179; 5,632. A first run is void: its closed loop made only 3,514, with 37 errors. |
+
+So 90% is not shown. Refusals are about a tenth of a profile, which would allow it; the loss in the bad runs is unexplained.
+
+**Open.**
+
+- Vary the memtable sizes among nodes, or limit the flushes by the governor, and run the put storm again.
+- Profile a bad run at twice the load. Writes older than 20 ms also pay 3% for clock confirmations.
+- `admission.Backlog` has unit and socket tests only, because the simulation has no queue in front of a gateway.

@@ -48,3 +48,16 @@ The write limit is one to keep, so the probe was chosen despite its 3.5%. It is 
 
 Two features started a task and a timer for nearly every put. The samples of [clock confirmation](clock-confirmation.md) were JSON calls, about 9% of a profile. They are now binary and inline, and one task starts them.
 A gateway's watch of a shard's leader slept for 25 ms after each put, under 1%. The watches now share a queue. Neither change was measured alone.
+
+## The stall at five times the share
+
+Five throttled nodes at five times the share, one run each at a load average of 60. 6ff2f6d9 had its stall in seconds 5 to 8, with a put p99 of 463 ms and a viewport p99 of 1,180 ms. With rounds and the reserve, the worst
+seconds had 64 and 145 ms, and with six fixed threads 137 and 194 ms. So the stall did not recur. We did not isolate which change ends it, and did not run twelve nodes.
+
+## Open
+
+- Closed-loop throughput gained little. On an idle machine with 12 nodes, the first version made 110,000, 120,000 and 121,000 GETs a second against 105,000, 112,000 and 118,000, and PUTs were equal.
+  Deferring writes from one or two calls in progress instead of four, or six threads in all, changed nothing that six nodes on a busy machine could resolve.
+- A GET costs 45 to 75 µs on saturated cores, where messages batch, and 145 µs on 12 nodes with spare ones. Its profile is flat, so more needs fewer messages for each GET.
+- The peak mix's profile is flat too. Its largest parts are the applies with 15%, of which skiplist inserts are 6%, the receiving system calls with 4%, and the reserve's own checks with 2 to 4%.
+- The reserve relies on the Go scheduler not seeing raw system calls. Its tests check that, so run them with each new Go release. It holds nothing on macOS.
