@@ -176,7 +176,8 @@ func TestAuditLogCoversS3(t *testing.T) {
 	}
 
 	current := readStatus(t, cluster.Options.Directory)
-	expected := []status.Bucket{{Name: "slides", BucketUsage: shard.BucketUsage{TileCount: 6, Bytes: int64(7 + 2*len(large))}}}
+	liveBytes := int64(7 + 2*len(large))
+	expected := []status.Bucket{{Name: "slides", BucketUsage: shard.BucketUsage{TileCount: 6, Bytes: liveBytes}, QuotaBytes: liveBytes}}
 	if !slices.Equal(current.Buckets, expected) || current.LiveBytes != expected[0].Bytes || current.LogicalBytesWritten != expected[0].Bytes+1 || *current.AuditLogBytes == 0 {
 		t.Errorf("the buckets are %v, with %d live and %d written bytes; expected %v, without the audit log", current.Buckets, current.LiveBytes, current.LogicalBytesWritten, expected)
 	}

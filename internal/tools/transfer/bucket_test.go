@@ -51,8 +51,12 @@ func TestImportBucket(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := startFakeSource(t, "a/1", "a/2", "a-b/1", "a.txt", "b/1", "b/2", "c")
+			timeout := 3 * time.Second
+			if name == "parts" {
+				timeout = 2 * time.Minute // Its source holds one response until the other parts are stored.
+			}
 			bucket, err := s3client.NewBucket(s3client.Config{
-				Endpoints: []string{source.url}, Region: "region", Bucket: "source", AccessKey: "access", SecretKey: "secret", Timeout: 3 * time.Second,
+				Endpoints: []string{source.url}, Region: "region", Bucket: "source", AccessKey: "access", SecretKey: "secret", Timeout: timeout,
 			})
 			requireNoError(t, err)
 			defer bucket.Close()
