@@ -24,6 +24,7 @@ A stored slide of 50,000 tiles is verified in 1.3 s. Nothing was tuned.
 ## Open
 
 - Untested: `--renamed`, `--marker` with `*`, compressed and sharded Zarr chunks, a real Windows or macOS. The simulation has no HTTP, so it runs only `FindLostTiles`.
+- Repair under a retention needs a put with `If-Match`. IIIF and Zoomify get a marker in each directory of tiles.
 - `--replace`, which must delete the old slide's other keys. Resuming a large file's parts in a new process. Smaller batches on a link that breaks often.
 - A repeated run, or a restarted watch, puts each marker again, because `compare` does not say whether a slide is complete.
 - `import --complete` and tar uploads also complete a directory that has a file beside a pyramid. `upload` does not.

@@ -44,3 +44,7 @@ At 360 tiles a second, 72 MB of the scanners' 97 MB were staged.
 - The follower itself does not run in the simulation, which has no HTTP. Its state and the listing of ranges do.
 - Not measured: a real link, several partitions, a first comparison at scale.
 - The audit copy is not redacted by later purges. Holds arrive a few rounds after `complete_until`.
+- The measured load has no reads or deletes. Only the last Deep Zoom run has the checks before each write, which add a round trip to overwrites and deletes.
+- The leader of the change log confirms a cursor by its own map. One that has missed the map of a recovery would confirm it wrongly; no test aims at that.
+- An unreadable tile of the source takes 10 s to fail, 128 at a time: 1,657 of them held one round for 144 s.
+- The service unit has passed only `systemd-analyze verify`.
