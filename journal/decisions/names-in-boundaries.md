@@ -1,0 +1,38 @@
+# Names in shard boundaries
+
+## Problem
+
+A split inside a directory or a catalog stores the start of a key in the map, the range states and the manifests. No purge erases it (K17).
+
+## Options
+
+**K17 is open.** Only the last was built, and it missed the last merge of features. It is `journal/prototypes/whole-directories.patch`, which adds a field to the bucket and so needs an unreleased feature level. The others were judged by reading the code.
+
+| Option | Verdict |
+|---|---|
+| A boundary without the directory's name: its hash, and the rest of the key | The rest is the identifier in a flat directory and in the catalog. Every index seek needs the real string too. |
+| Move the boundary across the emptied range | The only complete fix. Not built: see below. |
+| Never split inside a directory | A flat namespace would get one shard for good, and its rate. |
+| That rule as a setting of the bucket | The prototype. K17 would remain for buckets without it, and for earlier boundaries. |
+
+The leader moves a forbidden start to an edge of its hash, so an oversize directory ends in a shard of its own after two splits. It then stops searching, because a running split excludes compaction and purges.
+The control group checks each reservation again, against the leader's stale map. A deleted bucket counts as forbidden. The setting's cost in throughput was not measured.
+
+Before its last rebase, the prototype passed its two directed simulations, four seeds of its random one, and its command's test. Seed 1 caught its planted bug.
+The other split tests, `TestRandomFaults` and the follower's copy of the setting were not run with it. The rule for deleted buckets may redraw schedules.
+
+## What a move needs
+
+No range has ever grown, and no shard's start has ever changed. These rely on that:
+
+- Forced recovery matches copies by equal starts (`recovery/splits.go`), and a checkpoint by its range (`Inventory.FindNewest`). Two neighbours' checkpoints can be from different sides of a move.
+- Tickets find a shard's ancestor by the order of starts (`router/ticket_write.go`). Version IDs and catalog generations rise by the depth of splits, and the receiving shard may be shallower.
+- The write history and the tombstones of the range must move with it, or a late copy of a put is applied twice.
+- The old boundary must then be erased from the control group's log and index, each node's cached map, and the map's checkpoint. A purge touches none of them today.
+
+A plan: close the hash to puts as `DeleteBucket` closes a bucket, and require that it is empty. Put the new boundaries at the hash followed by byte 1 and a counter, which sorts below every bucket, so that shards inside the directory keep distinct ranges.
+A catalog boundary, or one in a directory that still has tiles, needs a separator of its live neighbours instead.
+
+## Open
+
+- A directory with over `maxHandoffReferenceCount` segments cannot be handed to a child whole. It would have to grow that large before its shard first splits.
