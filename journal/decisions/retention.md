@@ -39,5 +39,4 @@ I took the third row for the lookups of `dropFailedPuts`, and skipped those by t
 ## Open
 
 - `DeletePrefix` at the boundary of the retention is partial. The command checks first, by its own machine's clock.
-- `upload` cannot repair a lost tile under a retention, because it sends no `If-Match`.
 - A large put of another size is refused before its first piece. One of the same size, and a multipart upload, are refused only at the commit: they may be a repetition, which must succeed.

@@ -61,3 +61,6 @@ func (s SlideSet) ListMarkers() (groups [][]string) {
 	}
 	return groups
 }
+
+// IfMatchRecord is the PAX record with which a member of a tar upload replaces only a tile that has the given MD5.
+const IfMatchRecord = "STRIPESEAL.if-match"

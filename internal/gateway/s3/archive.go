@@ -209,6 +209,13 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 		e.request.audit.failedKey = target.Key
 		return describeKeyError(target.Key, err)
 	}
+	if text, isPresent := header.PAXRecords[tile.IfMatchRecord]; isPresent {
+		digest, partCount, isValid := parseETag(text)
+		if !isValid || partCount > 0 {
+			return newBadRequest("InvalidArchive", "%s of the entry %.200q is %.80q, expected an MD5 in hex", tile.IfMatchRecord, name, text)
+		}
+		target.Condition.IfMD5 = &digest
+	}
 	target.Attributes.ContentType = tile.GetContentType(name)
 	e.fileCount++
 	if isMarker, err := e.addSlide(target.Key, header.Size); isMarker || err != nil {

@@ -39,7 +39,7 @@ func (e *extraction) storeLargeEntry(target client.Tile, size int, content io.Re
 		return nil //nolint:nilerr // The response reports it.
 	}
 	r := e.request
-	source := client.Object{Key: target.Key, Content: largeEntry{r, content}, ExpectedSize: size, Attributes: target.Attributes}
+	source := client.Object{Key: target.Key, Content: largeEntry{r, content}, ExpectedSize: size, Attributes: target.Attributes, Condition: target.Condition}
 	info, err := r.server.store.PutObject(e.startStep(nil), r.bucket, r.authorizeObject(source))
 	r.recordLargeObject(audit.ActionWrite, target.Key, err)
 	switch {

@@ -133,17 +133,18 @@ func (u *MultipartUpload) SendPart(ctx context.Context, index int, content, dige
 	return nil
 }
 
-// CompleteUpload makes the object of the parts that were sent. Without overwrites, it leaves an existing object, which
-// may be that of an earlier attempt.
-func (u *MultipartUpload) CompleteUpload(ctx context.Context, overwrites bool) error {
-	var condition *string
-	if !overwrites {
-		condition = new("*")
+// CompleteUpload makes the object of the parts that were sent. It replaces only an object with replacedETag, and none if
+// that is empty. It leaves any other, which may be that of an earlier attempt.
+func (u *MultipartUpload) CompleteUpload(ctx context.Context, replacedETag string) error {
+	ifMatch, ifNoneMatch := (*string)(nil), new("*")
+	if replacedETag != "" {
+		ifMatch, ifNoneMatch = new(`"`+replacedETag+`"`), nil
 	}
 	slices.SortFunc(u.parts, func(a, b types.CompletedPart) int { return int(*a.PartNumber - *b.PartNumber) })
 	_, err := sendRequest(ctx, u.bucket, func(target *endpoint) (*s3.CompleteMultipartUploadOutput, error) {
 		return target.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
-			Bucket: &u.bucket.config.Bucket, Key: u.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts}, IfNoneMatch: condition,
+			Bucket: &u.bucket.config.Bucket, Key: u.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: u.parts},
+			IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
 		})
 	})
 	if getStatusCode(err) == http.StatusPreconditionFailed {

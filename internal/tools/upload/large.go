@@ -63,7 +63,11 @@ func (u *uploader) sendLargeFile(ctx context.Context, large *file) error {
 		return err
 	}
 	if err = large.visitParts(ctx, upload.SendPart); err == nil {
-		err = upload.CompleteUpload(ctx, isLost(large))
+		var replacedETag string
+		if isLost(large) {
+			replacedETag = large.etag
+		}
+		err = upload.CompleteUpload(ctx, replacedETag)
 	}
 	if err != nil {
 		upload.AbortUpload(ctx)

@@ -179,7 +179,12 @@ func buildArchive(batch []*file) ([]byte, error) {
 		if member.slide.getError() != nil {
 			continue
 		}
-		if err := archive.WriteHeader(&tar.Header{Name: member.key, Size: member.size}); err != nil {
+		header := &tar.Header{Name: member.key, Size: member.size}
+		if isLost(member) {
+			// A retention permits only this form of a repair.
+			header.PAXRecords = map[string]string{tile.IfMatchRecord: member.etag}
+		}
+		if err := archive.WriteHeader(header); err != nil {
 			return nil, err
 		}
 		if _, err := archive.Write(contents[index]); err != nil {

@@ -208,7 +208,11 @@ func TestBrokenDescriptorNeedsSparse(t *testing.T) {
 	}
 }
 
-func TestUploadRepairsUnreadableTiles(t *testing.T) {
+func TestUploadRepairsUnreadableTiles(t *testing.T) { checkUploadRepair(t, 0) }
+
+func TestUploadRepairsUnreadableTilesUnderARetention(t *testing.T) { checkUploadRepair(t, time.Hour) }
+
+func checkUploadRepair(t *testing.T, retention time.Duration) {
 	if testing.Short() {
 		t.Skip("starts a cluster of processes")
 	}
@@ -224,6 +228,7 @@ func TestUploadRepairsUnreadableTiles(t *testing.T) {
 	for index := range 300 {
 		files[fmt.Sprint(index, ".dcm")] = strings.Repeat(fmt.Sprint(index), 5000)
 	}
+	files["large-entry.dcm"], files["multipart.dcm"] = strings.Repeat("a", 1<<20), strings.Repeat("b", 9<<20)
 	writeFiles(t, config.Directory, files)
 	countCopies := func() int64 {
 		summary, err := SendSlides(ctx, bucket, config, progress.Observer{
@@ -233,6 +238,10 @@ func TestUploadRepairsUnreadableTiles(t *testing.T) {
 		return summary.CopiedCount
 	}
 	countCopies()
+	store, err := client.Dial(ctx, cluster.GetClientConfig())
+	requireNoError(t, err)
+	defer store.Close()
+	requireNoError(t, store.SetBucketSettings(ctx, "slides", client.BucketSettings{Retention: &retention}))
 	for index, member := range cluster.Nodes[:3] {
 		requireNoError(t, cluster.KillNode(index))
 		for _, path := range member.CapacityDevices {
@@ -245,12 +254,14 @@ func TestUploadRepairsUnreadableTiles(t *testing.T) {
 	for countCopies() == 0 { // The leader learns of the loss soon, and ctx is the timeout.
 		time.Sleep(100 * time.Millisecond)
 	}
-	store, err := client.Dial(ctx, cluster.GetClientConfig())
-	requireNoError(t, err)
-	defer store.Close()
 	for name, expected := range files {
 		for {
-			content, _, err := store.Get(ctx, "slides", "series/"+name)
+			var content []byte
+			reader, _, err := store.OpenObject(ctx, "slides", "series/"+name)
+			if err == nil {
+				content, err = io.ReadAll(reader)
+				reader.Close()
+			}
 			if err == nil && string(content) == expected {
 				break
 			}
