@@ -47,6 +47,8 @@ All on a machine that nine people shared, at load averages of 40 to 460.
 - **Cold reads.** `TestColdRequestsForIndexedTilesReadFewChunks` counts the chunk reads after a restart: one for a get, one for a head, none for an absent key. A tile that spans two chunks takes two.
 - **Flat keys.** The 181 B at 150,000 tiles did not repeat at larger sizes: 115 at 600,000 and 118 at 1.5 million. A dump of one node shows 76 B of blocks, 35 B of change feed, and no garbage.
   So the index itself takes 83 B. The feed's part is bounded for the cluster. Exact keys cannot reach the goal of 60.
+- **40 million real tiles** of 150 bytes, on 12 nodes: see docs/scale.md. The script first waited for 99% of them, which never came, so I ran its second half by hand on the same cluster. With `--expiry prefix` the mix
+  was too short to delete a slide; the script now deletes by key. In those 90 s, 31 MiB of puts cost 2.79x, of which 1.6 were tables and checkpoints, probably for the upload's remaining tiles. The whole run cost 1.87x.
 - **Tables.** Each large slide has Pebble tables of its own, and its marker kept one for good: the generator made 7,272 for 8,000 slides. A slide now loses its boundaries 16 slides after its index, and small tables are merged.
 
 ## A table needs no checkpoint after deletes

@@ -62,6 +62,6 @@ report "indexed"
 sleep 120
 report "two minutes later"
 inject_faults &
-run_bench peak --preloaded --mode batch --rate "${RATE:-8000}" --duration "${DURATION:-90s}" --expiry prefix --verify all
+run_bench peak --preloaded --mode batch --rate "${RATE:-8000}" --duration "${DURATION:-90s}" --verify all
 wait $!
 report "verified"
