@@ -49,6 +49,7 @@ All on a machine that nine people shared, at load averages of 40 to 460.
   So the index itself takes 83 B. The feed's part is bounded for the cluster. Exact keys cannot reach the goal of 60.
 - **40 million real tiles** of 150 bytes, on 12 nodes: see docs/scale.md. The script first waited for 99% of them, which never came, so I ran its second half by hand on the same cluster. With `--expiry prefix` the mix
   was too short to delete a slide; the script now deletes by key. In those 90 s, 31 MiB of puts cost 2.79x, of which 1.6 were tables and checkpoints, probably for the upload's remaining tiles. The whole run cost 1.87x.
+  A run of 1 million tiles of 200 bytes on 8 nodes stayed at 88% indexed, at 1.91x, so the script now waits for 80%. It has not run from start to end in that form.
 - **Tables.** Each large slide has Pebble tables of its own, and its marker kept one for good: the generator made 7,272 for 8,000 slides. A slide now loses its boundaries 16 slides after its index, and small tables are merged.
 
 ## A table needs no checkpoint after deletes
