@@ -250,6 +250,9 @@ Under load, `TestWriteBehindProxyDoesNotUndoLaterWrite` failed in 1 of 72 runs. 
 `TCP_INFO` counts a connection's age in ticks of 4 ms, so the deadline could be that much too late. The error was old, but the start of a Go client's write had been known only from its arrival,
 and its new timing removed that margin. The age now includes the longest tick.
 
+That was not enough. In one CI run, `TestAgeOfAConnectionIsNeverTooSmall` saw 8 ms of ticks after 18.4 ms. One processor advances the tick count, and the others take over only after five of their own ticks,
+so a host that stalls this processor stops the count. The coarse clock advances with the count, so its distance from the precise clock measures the lag, and both ages now include it. The test is unchanged.
+
 # Later changes
 
 Superseding by time [lost acknowledged writes](../bugs/write-ordering/stopped-leader-clock-loses-put.md), and is gone. [bugs/write-ordering/hidden-close.md](../bugs/write-ordering/hidden-close.md) has the exceptions that remain.

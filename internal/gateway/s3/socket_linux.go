@@ -29,14 +29,22 @@ func getSocketState(descriptor int) socketState {
 // maxKernelTick is the longest unit in which Linux counts the times of a connection.
 const maxKernelTick = 10 * time.Millisecond
 
+// getTickLag returns the time since the kernel last advanced its tick count, with which it also advances the coarse
+// clock. That takes longer than a tick when a virtual machine's host stalls the processor that keeps the count.
+func getTickLag() time.Duration {
+	var coarse, precise unix.Timespec
+	_, _ = unix.ClockGettime(unix.CLOCK_MONOTONIC_COARSE, &coarse), unix.ClockGettime(unix.CLOCK_MONOTONIC, &precise) // Both clocks always exist.
+	return time.Duration(precise.Nano() - coarse.Nano())
+}
+
 // getTimeSinceSend returns at least the age of the last output, or that of a connection that has sent nothing yet.
 func getTimeSinceSend(descriptor int) time.Duration {
-	return time.Duration(getTCPInfo(descriptor).Last_data_sent)*time.Millisecond + maxKernelTick
+	return getTickLag() + time.Duration(getTCPInfo(descriptor).Last_data_sent)*time.Millisecond + maxKernelTick
 }
 
 // getTimeSinceReceive returns the age of the last input, to within maxKernelTick.
 func getTimeSinceReceive(descriptor int) time.Duration {
-	return time.Duration(getTCPInfo(descriptor).Last_data_recv) * time.Millisecond
+	return getTickLag() + time.Duration(getTCPInfo(descriptor).Last_data_recv)*time.Millisecond
 }
 
 // getDeliveredSize returns the bytes that the peer has acknowledged.
