@@ -56,4 +56,9 @@ The log can also have a stale `changed` after the listing's `completed`, so `pre
 - A purge reads the whole log, and rewrites its files.
 - Deleting an indexed block of a part without partitions, or purging a key, can report its whole directory.
 - The migration to slide records does not recognize an existing `slides/0017/_SUCCESS`.
-- `tile.IsCompletionMarker` does not know the marker of a numbered directory, such as `slides/0017/_SUCCESS`. By reading, a tar upload with `complete=true` therefore stores it in the archive's order, and not last.
+
+## The marker of a numbered directory
+
+`tile.IsCompletionMarker` compared a key with its locality prefix, and so did not know `slides/0017/_SUCCESS`, which the shards do count. `upload`, and a tar upload or an
+import that completes, stored it among the tiles, also when one of them failed. Every key that ends in `/_SUCCESS` is now a marker, as in the shards and in Python, and `upload` completes a numbered directory.
+`TestTarUploadStoresTheMarkerOfANumberedDirectoryLast` and `TestUpload` fail without that.

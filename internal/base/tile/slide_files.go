@@ -17,9 +17,14 @@ const (
 // ZarrMetadataNames are the metadata files of Zarr versions 3 and 2.
 var ZarrMetadataNames = []string{"zarr.json", ".zarray", ".zattrs", ".zgroup"}
 
-// IsCompletionMarker reports whether the put of key completes its slide.
+// IsCompletionMarker reports whether the put of key completes a slide.
 func IsCompletionMarker(key string) bool {
-	return key != CompletionMarker && key[len(GetLocalityPrefix(key)):] == CompletionMarker
+	return strings.HasSuffix(key, "/"+CompletionMarker)
+}
+
+// GetMarkedSlide returns the slide that a put of key completes, if key is a completion marker.
+func GetMarkedSlide(key string) (slide string, isMarker bool) {
+	return strings.TrimSuffix(key, CompletionMarker), IsCompletionMarker(key)
 }
 
 // IsDescriptor reports whether key describes a Deep Zoom or Zarr slide.
@@ -42,7 +47,11 @@ const (
 type SlideSet map[string]bool
 
 // AddKey adds the slide of key. The root of a bucket is no slide, and S.dzi does not make its directory one.
+// A marker also adds its own directory, which differs from its locality prefix if it is a coordinate, as in slides/0017/.
 func (s SlideSet) AddKey(key string) {
+	if slide, isMarker := GetMarkedSlide(key); isMarker {
+		s[slide] = true
+	}
 	if directory := GetLocalityPrefix(key); directory != "" && !strings.HasSuffix(key, DeepZoomExtension) {
 		s[directory] = true
 	}

@@ -48,3 +48,15 @@ func TestTarUploadCompletesNoSlideAfterAFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestTarUploadStoresTheMarkerOfANumberedDirectoryLast(t *testing.T) {
+	const marker = "own/0017/_SUCCESS"
+	body := buildArchive(t, tar.Header{Name: "0017/_SUCCESS"}, tar.Header{Name: "0017/a.dcm", Size: 1})
+	for failingKey, outcome := range map[string]string{"own/0017/a.dcm": "503 SlowDown", "": "200"} {
+		store := keyFailingStore{newFakeStore(), failingKey, client.ErrOverloaded}
+		startGateway(t, Config{Client: store, Maps: store}).checkRequest(outcome, scopedKey, "PUT", "/tiles/own/?extract=tar&complete=true", body)
+		if _, err := store.Head(t.Context(), testBucket, marker); (err == nil) != (failingKey == "") {
+			t.Errorf("with the failing key %q, the head of the marker returned %v", failingKey, err)
+		}
+	}
+}

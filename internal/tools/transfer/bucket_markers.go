@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/tools/progress"
 	"stripeseal/internal/tools/s3client"
 )
@@ -18,7 +19,7 @@ func (i *bucketImporter) copyAllButMarkers(ctx context.Context, listObjects obje
 		return func(yield func([]s3client.Entry, error) bool) {
 			for entries, err := range listObjects(ctx) {
 				others := slices.DeleteFunc(entries, func(entry s3client.Entry) bool {
-					slide, isMarker := getMarkedSlide(entry.Key)
+					slide, isMarker := tile.GetMarkedSlide(entry.Key)
 					if isMarker {
 						addMarker(slide, entry)
 					}

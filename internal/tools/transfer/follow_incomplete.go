@@ -84,7 +84,7 @@ func (f *follower) listIncomplete(state *clustermap.FollowerProgress, now time.T
 	cutoff, failedSlides := state.CompleteUntil.Add(-incompletePeriod), map[string]bool{}
 	var slides []clustermap.IncompleteSlide
 	for key := range f.failedKeys {
-		slide, isMarker := getMarkedSlide(key)
+		slide, isMarker := tile.GetMarkedSlide(key)
 		if !isMarker {
 			slide = tile.GetLocalityPrefix(key)
 		}

@@ -96,7 +96,7 @@ func (r *round) selectMarkers(ctx context.Context) (slides []string, err error) 
 			return nil, err
 		}
 		for _, planned := range copies {
-			slide, _ := getMarkedSlide(planned.listed.Key)
+			slide, _ := tile.GetMarkedSlide(planned.listed.Key)
 			slides = append(slides, slide)
 		}
 	}

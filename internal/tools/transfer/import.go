@@ -176,7 +176,7 @@ func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info 
 		}
 	}
 	file := sourceFile{path: entryPath, key: key, size: int(info.Size()), record: record}
-	if _, isMarker := getMarkedSlide(key); isMarker && info.Name() == tile.CompletionMarker {
+	if _, isMarker := tile.GetMarkedSlide(key); isMarker && info.Name() == tile.CompletionMarker {
 		i.markers.markers[strings.TrimSuffix(entryPath, tile.CompletionMarker)] = file
 	} else {
 		i.addFile(ctx, file)

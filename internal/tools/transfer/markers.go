@@ -15,12 +15,6 @@ import (
 
 var errIncompleteSlide = errors.New("it would complete a slide of which another tile was not imported")
 
-// getMarkedSlide returns the slide that a put of key completes.
-func getMarkedSlide(key string) (slide string, isMarker bool) {
-	slide, isMarker = strings.CutSuffix(key, tile.CompletionMarker)
-	return slide, isMarker && strings.HasSuffix(slide, "/")
-}
-
 func getDescriptorKey(slide string) (key string, isDeepZoom bool) {
 	name, isDeepZoom := strings.CutSuffix(slide, tile.DeepZoomSuffix)
 	return name + tile.DeepZoomExtension, isDeepZoom

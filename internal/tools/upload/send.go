@@ -200,7 +200,7 @@ func buildArchive(batch []*file) ([]byte, error) {
 
 // completeSlides puts the markers of the verified slides whose files have not changed, the outermost ones last.
 func (u *uploader) completeSlides(ctx context.Context, slides []*slide) error {
-	var nested, outermost []*file
+	directories, markers, outermost := tile.SlideSet{}, map[string]*file{}, []*file(nil)
 	for _, found := range slides {
 		if len(found.files) == 0 || found.getError() != nil {
 			continue
@@ -211,24 +211,30 @@ func (u *uploader) completeSlides(ctx context.Context, slides []*slide) error {
 		if found.layout == layoutFile {
 			continue
 		}
-		files, directories := found.indexFiles(), tile.SlideSet{}
+		files, own := found.indexFiles(), tile.SlideSet{}
 		for key := range files {
-			directories.AddKey(key)
+			own.AddKey(key)
 		}
-		for directory := range directories {
+		for directory := range own {
+			if !strings.HasPrefix(directory, found.name) {
+				directory = found.name // Its name is a coordinate, such as 0017.
+			}
 			key := directory + tile.CompletionMarker
-			switch marker := cmp.Or(files[key], &file{fileVersion: fileVersion{key: key}, slide: found}); {
-			case !strings.HasPrefix(directory, found.name):
-				u.AddNotice("%q cannot be completed: its name is a coordinate, such as 17", found.name)
-			case directory == found.name:
-				outermost = append(outermost, marker)
-			default:
-				nested = append(nested, marker)
+			if directories[directory] {
+				continue
+			}
+			directories[directory], markers[key] = true, cmp.Or(files[key], &file{fileVersion: fileVersion{key: key}, slide: found})
+			if directory == found.name {
+				outermost = append(outermost, markers[key])
 			}
 		}
 	}
-	for _, markers := range [][]*file{nested, outermost} {
-		err := u.runBatches(ctx, markers, func(ctx context.Context, batch []*file) error {
+	for _, keys := range directories.ListMarkers() {
+		group := make([]*file, len(keys))
+		for index, key := range keys {
+			group[index] = markers[key]
+		}
+		err := u.runBatches(ctx, group, func(ctx context.Context, batch []*file) error {
 			return u.bucket.ExtractArchive(ctx, true, func(bool) ([]byte, error) { return buildArchive(batch) })
 		})
 		if err != nil {

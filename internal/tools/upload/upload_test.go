@@ -136,6 +136,16 @@ func TestUpload(t *testing.T) {
 	}
 	requireStored("site/", files)
 
+	// A directory with a number as its name has the locality prefix of its parent. Its marker still follows its files.
+	numbered := Config{Directory: t.TempDir(), Prefix: "numbered/0017", Marker: "_SUCCESS"}
+	writeFiles(t, numbered.Directory, map[string]string{"1.dcm": "DICM", "_SUCCESS": ""})
+	racingKey.Store(new("numbered/0017/1.dcm"))
+	runUpload(ctx, numbered, logNotice)
+	requireStored("numbered/", map[string]string{"0017/1.dcm": "other"})
+	requireNoError(t, store.Delete(ctx, "slides", "numbered/0017/1.dcm"))
+	runUpload(ctx, numbered, logNotice)
+	requireStored("numbered/", map[string]string{"0017/1.dcm": "DICM", "0017/_SUCCESS": ""})
+
 	// Another scanner stores a key between its comparison and its upload.
 	for prefix, content := range map[string]string{"small-race/": "DICM", "large-race/": files["S.svs"]} {
 		config := Config{Directory: t.TempDir(), Prefix: prefix, Marker: "_SUCCESS"}
