@@ -109,7 +109,8 @@ func (c *recoverCommand) startLocalNodes(cluster *localcluster.Cluster) error {
 
 type unreadableCommand struct {
 	connectionFlags
-	Tiles bool `help:"Print the bucket and the quoted key of each tile instead."`
+	Tiles   bool `help:"Print the bucket and the quoted key of each tile instead."`
+	Salvage bool `help:"First make the tiles readable that have lost only their listing table. They lose their content headers and metadata."`
 }
 
 func (c *unreadableCommand) Help() string {
@@ -117,5 +118,14 @@ func (c *unreadableCommand) Help() string {
 }
 
 func (c *unreadableCommand) Run(ctx context.Context) error {
-	return c.runRecoveryCommand(func(command *recovery.Command) error { return command.PrintUnreadable(ctx, c.Tiles) })
+	return c.runRecoveryCommand(func(command *recovery.Command) error {
+		if c.Salvage {
+			count, err := command.SalvageTiles(ctx)
+			fmt.Fprintf(os.Stderr, "salvaged %d tiles\n", count)
+			if err != nil {
+				return err
+			}
+		}
+		return command.PrintUnreadable(ctx, c.Tiles)
+	})
 }

@@ -81,6 +81,7 @@ func (s *Service) addHandlers() {
 	handle(s, rpc.MethodAttribution, getLeader, (*leader).serveAttribution)
 	handle(s, rpc.MethodFindPrefixDelete, getLeader, (*leader).servePrefixQuery)
 	handle(s, rpc.MethodListUnreadable, getLeader, (*leader).listUnreadable)
+	handle(s, rpc.MethodRecomputeDetails, getLeader, (*leader).recomputeDetails)
 	s.ordering = ordering.NewNode(s.shared, s.Server, func(shard clustermap.ShardID) (replication.Replica, state.View) {
 		if hosted := s.findReplica(shard); hosted != nil {
 			return hosted.raft, hosted.state

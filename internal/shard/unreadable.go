@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"stripeseal/internal/base/tile"
@@ -11,6 +12,7 @@ import (
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -43,4 +45,31 @@ func ListUnreadable(shards *router.Router, current *clustermap.Map, start tile.R
 	}
 	page = jobs.UnreadablePage{Next: tile.RoutingKey(reader.Text()), Tiles: codec.ReadRoutingKeys(reader), Objects: codec.ReadRoutingKeys(reader)}
 	return page, reader.Err()
+}
+
+// recomputeQuery is the request of rpc.MethodRecomputeDetails.
+type recomputeQuery struct{ keys []tile.RoutingKey }
+
+// Decode reads what RecomputeDetails wrote.
+func (q *recomputeQuery) Decode(reader *wire.Reader) { q.keys = codec.ReadRoutingKeys(reader) }
+
+// recomputeDetails serves rpc.MethodRecomputeDetails.
+func (l *leader) recomputeDetails(sender caller, query *recomputeQuery) (codec.Encodable, error) {
+	isOutside := func(key tile.RoutingKey) bool { return !sender.keys.Contains(key) }
+	if slices.ContainsFunc(query.keys, isOutside) || l.term.State.IsImporting() {
+		return nil, codec.ErrWrongShard
+	}
+	count, err := l.jobs.Details.Recompute(query.keys, func(entry *tileindex.Entry) bool {
+		return l.jobs.SlideIndexer.AreDetailsLost(entry) && l.term.Maps.GetMap().CheckLossesAreFinal() == nil
+	})
+	return rawResponse(wire.AppendUvarint(nil, count)), err
+}
+
+// RecomputeDetails calls details.Source.Recompute at the leader of keys, which are in one shard. The caller must be a node.
+func RecomputeDetails(shards *router.Router, current *clustermap.Map, keys []tile.RoutingKey, timeout time.Duration) (count int, err error) {
+	reader, err := shards.Call(context.Background(), current.FindShard(keys[0]).ID, rpc.MethodRecomputeDetails, timeout, codec.AppendRoutingKeys(nil, keys))
+	if err != nil {
+		return 0, err
+	}
+	return reader.Int(len(keys)), reader.Err()
 }

@@ -59,6 +59,22 @@ A recovery that undoes the delete reads the trailers, or lists the tiles as unre
 
 The rules for a new base counted records, so a chain of a few large deleted blocks stayed. A leader now compares the blocks' bytes with their peak in its term. A new leader does not know that peak.
 
+## A lost table of tiles without trailers
+
+An independent check damaged every chunk of every table: 12,249 of 12,280 tiles became unreadable, with intact content. That needs more failures than a stripe's parity, so it is beyond the promise.
+But one table covers up to 196,608 tiles, about 40 stripes, and a layout's checksums of whole chunks can still verify their content.
+
+| Option | Verdict |
+|---|---|
+| Index only tiles with trailers | Old and tiny tiles would keep 247 B, or need a rewrite that W1 forbids. |
+| A second copy of each table | Doubles its wear where the budget is tightest, and only makes the loss rarer. |
+| Gets fall back to whole chunks | During an outage they would answer without the content headers, which is a wrong answer. |
+| Repair recomputes the details | It destroys the attributes, although the table may return with its machines. |
+| **`unreadable --salvage` recomputes them** | Chosen. It commits ordinary entries by the existing `ExpandOperation`, so no format changes. It shares its refusals with `audit --discard-unreadable`. |
+
+On six real nodes the same check then read all 12,280 tiles, with their ETags, after a salvage of 1 s. The random simulation never loses a stripe, so only a directed one has the salvage.
+A salvaged tile has no attributes. Retained tiles have whole entries, and need none.
+
 ## Open
 
 - No decoded block is cached: an uncached lookup takes 85 to 100 µs, and 360 µs with flat keys. Each lookup of an absent key has one more seek in Pebble.

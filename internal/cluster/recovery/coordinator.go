@@ -87,6 +87,7 @@ func Serve(config Config) {
 	})
 	handleAdmin(s, rpc.MethodExecuteRecovery, s.executeRecovery)
 	handleAdmin(s, rpc.MethodAbortLostUpload, s.handleAbort)
+	handleAdmin(s, rpc.MethodSalvageTiles, s.handleTileSalvage)
 	handleAdmin(s, rpc.MethodMarkLossReported, s.markReported)
 	handleAdmin(s, rpc.MethodProbeCoordinator, func(string, struct{}) (struct{}, error) { return struct{}{}, nil })
 }
@@ -96,9 +97,14 @@ func acquireLock(lock *sched.Semaphore) { lock.Acquire(context.Background(), 1, 
 func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(accessKey string, request In) (Out, error)) {
 	rpc.HandleJSONFrom(s.ClientServer, method, func(sender rpc.Sender, request In) (response Out, err error) {
 		defer func() {
-			if method == rpc.MethodExecuteRecovery || method == rpc.MethodAbortLostUpload || errors.Is(err, control.ErrNotAdmin) {
+			isChange := method == rpc.MethodExecuteRecovery || method == rpc.MethodAbortLostUpload || method == rpc.MethodSalvageTiles
+			if isChange || errors.Is(err, control.ErrNotAdmin) {
 				event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionRecover, Outcome: control.ClassifyAct(err)}
-				s.Audit.AddAct(event, request)
+				var arguments any = request
+				if salvage, isSalvage := arguments.(salvageRequest); isSalvage {
+					arguments = map[string]int{"salvage_key_count": len(salvage.Keys)} // No purge would find the keys there.
+				}
+				s.Audit.AddAct(event, arguments)
 			}
 		}()
 		if sender.AccessKey != "" && !s.Agent.HasCurrentCredentials() {

@@ -129,18 +129,12 @@ func (c *Command) VisitUnreadable(ctx context.Context, visit func(bucket, key st
 
 // visitTilesAndUploads is VisitUnreadable, and also visits the open multipart uploads that have unreadable pieces.
 func (c *Command) visitTilesAndUploads(ctx context.Context, visitTile func(bucket, key string), visitUpload func(upload)) error {
-	response, address, err := callAnyNode[protocol.MapResponse](ctx, c, rpc.MethodGetMap, surveyTimeout, protocol.GetMapRequest{})
+	sender, shards, err := c.listShards(ctx)
 	if err != nil {
 		return err
 	}
-	if response.Map == nil {
-		return fmt.Errorf("get the cluster map from %s: %s", address, response.Message)
-	}
-	// The node that has just answered comes first, so that dead ones delay no page.
-	sender := &Command{Scheduler: c.Scheduler, Transport: c.Transport, Addresses: append([]string{address}, c.Addresses...)}
 	var mutex sync.Mutex
 	isVisited := map[upload]bool{}
-	shards := response.Map.Shards
 	failures := make([]error, len(shards))
 	sched.RunLimited(c.Scheduler, len(shards), listConcurrency, func(index int) {
 		failures[index] = sender.visitShard(ctx, &shards[index], func(listed page) {
@@ -163,6 +157,19 @@ func (c *Command) visitTilesAndUploads(ctx context.Context, visitTile func(bucke
 		})
 	})
 	return errors.Join(failures...)
+}
+
+// listShards also returns a Command that first calls the node that has just answered, so that dead ones delay no page.
+func (c *Command) listShards(ctx context.Context) (sender *Command, _ []clustermap.Shard, _ error) {
+	response, address, err := callAnyNode[protocol.MapResponse](ctx, c, rpc.MethodGetMap, surveyTimeout, protocol.GetMapRequest{})
+	if err != nil {
+		return nil, nil, err
+	}
+	if response.Map == nil {
+		return nil, nil, fmt.Errorf("get the cluster map from %s: %s", address, response.Message)
+	}
+	sender = &Command{Scheduler: c.Scheduler, Transport: c.Transport, Addresses: append([]string{address}, c.Addresses...)}
+	return sender, response.Map.Shards, nil
 }
 
 func (c *Command) visitShard(ctx context.Context, group *clustermap.Shard, visit func(page)) error {

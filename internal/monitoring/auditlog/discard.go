@@ -76,13 +76,8 @@ func (w *Writer) checkLoss(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
-	// A shard also counts the chunks of these nodes as lost.
-	for _, node := range w.GetMap().Nodes {
-		if node.State == clustermap.NodeLost {
-			return fmt.Errorf("node %d may have its chunks; start that node, or run `stripeseal node remove --force %d` if its disks are destroyed", node.ID, node.ID)
-		} else if node.State == clustermap.NodeUp && node.IsRebuilding {
-			return fmt.Errorf("node %d may have its chunks; wait until it has rebuilt its slot tables", node.ID)
-		}
+	if err := w.GetMap().CheckLossesAreFinal(); err != nil {
+		return err
 	}
 	if !isLost {
 		return errors.New("its chunks are not known to be lost; start the nodes that are down, or remove those whose disks are destroyed")
@@ -120,7 +115,7 @@ func DiscardUnreadable(ctx context.Context, scheduler sched.Scheduler, connectio
 		})
 		for group := range slices.Chunk(batches, replaceConcurrency) {
 			if slices.ContainsFunc(group, func(batch client.Result) bool { return batch.Err != nil }) {
-				if err := checkDisks(status.Collect(ctx, scheduler, transport, addresses)); err != nil {
+				if err := status.Collect(ctx, scheduler, transport, addresses).CheckDisksInService(); err != nil {
 					return err
 				}
 			}
@@ -136,25 +131,6 @@ func DiscardUnreadable(ctx context.Context, scheduler sched.Scheduler, connectio
 		return nil
 	})
 	return count, errors.Join(err, listError)
-}
-
-// checkDisks returns an error unless every disk of the nodes that are up is in service. A shard counts the chunks of any other as lost.
-func checkDisks(current *status.Status) error {
-	if len(current.Nodes) == 0 {
-		return errors.New("no node has answered the request for the status of the disks")
-	}
-	for _, node := range current.Nodes {
-		if node.State == clustermap.NodeUp && !node.IsReachable {
-			return fmt.Errorf("node %d does not report its disks, which may have unreadable batches; run the command again", node.ID)
-		}
-		for _, disk := range node.Devices {
-			if disk.Failure != "" {
-				return fmt.Errorf("disk %s of node %d is out of service, and may have unreadable batches; bring it back, "+
-					"or take it out of the configuration if it is destroyed", disk.Path, node.ID)
-			}
-		}
-	}
-	return nil
 }
 
 func callReplace(ctx context.Context, transport rpc.Transport, addresses []string, key string) (result replacement, err error) {

@@ -101,6 +101,7 @@ func listMethodRules() []methodRule {
 		{174 | rpc.Public, nil, "admin", clusterScope},                                                   // rpc.MethodExecuteRecovery
 		{175 | rpc.Public, nil, "admin", clusterScope},                                                   // methodMarkReported
 		{rpc.MethodAbortLostUpload, nil, "admin", clusterScope},
+		{rpc.MethodSalvageTiles, nil, "admin", clusterScope},
 		{176 | rpc.Public, nil, "admin", anyScope}, // methodListUnreadable, which lists only the scope
 		{rpc.MethodProbeCoordinator, nil, "admin", clusterScope},
 	}

@@ -1,8 +1,11 @@
 package simtest
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,6 +137,55 @@ func TestColdRequestsForIndexedTilesReadFewChunks(t *testing.T) {
 		}
 		if expected := [...]int{1, 1, 0}; counts != expected {
 			s.Fatalf("a get, a head and a get of an absent key have read %v chunks, expected %v", counts, expected)
+		}
+	})
+}
+
+func (s *indexedSlide) salvageTiles() (count int, err error) {
+	return (&recovery.Command{Scheduler: s.Main, Transport: s.Operator, Addresses: s.GetAddresses()}).SalvageTiles(background)
+}
+
+func TestSalvageRecoversTheContentOfTilesWithoutTrailers(t *testing.T) {
+	// The attributes do not fit in a trailer.
+	runWithIndexedSlideOf(t, strings.Repeat("x", 256), func(s *indexedSlide) {
+		originals := s.client.GetBatch(background, simcluster.Bucket, s.keys)
+		tables := s.destroySegments(chunkstore.SegmentID.IsListingTable)
+		s.Sleep(2 * time.Minute)
+		lostKeys := s.listUnreadable()
+		if len(lostKeys) < indexedTileCount*9/10 {
+			s.Fatalf("only %d of %d tiles are unreadable", len(lostKeys), indexedTileCount)
+		}
+		s.Machines[4].Kill()
+		for _, delay := range []time.Duration{10 * time.Second, time.Minute} {
+			s.Sleep(delay)
+			if count, err := s.salvageTiles(); count != 0 || err == nil {
+				s.Fatalf("a salvage beside a stopped node changed %d tiles, and returned %v", count, err)
+			}
+		}
+		// The salvage must not take a damaged byte for content.
+		for _, chunk := range scanDisk(s.Machines[4].CapacityDisks[0]) {
+			s.Machines[4].CapacityDisks[0].CorruptBytes(simcluster.CapacityFileName, chunk.Offset+chunkstore.HeaderSize, 1)
+		}
+		s.Require(getError(s.Administer(control.AdminRequest{Action: control.ChangeSettings, Settings: clustermap.Settings{ScrubPeriod: 24 * time.Hour}})))
+		startIfStopped(s.Machines...)
+		salvagedCount := 0
+		s.waitUntil(func() error {
+			count, err := s.salvageTiles()
+			if salvagedCount += count; err == nil && salvagedCount != len(lostKeys) {
+				return fmt.Errorf("%d of %d tiles are salvaged", salvagedCount, len(lostKeys))
+			}
+			return err
+		})
+		s.waitUntilFreed(tables)
+		s.WaitForStatus("a new slide index", time.Minute, func(current *status.Status) bool {
+			return current.Health == status.HealthOK && current.SlideIndexTileCount > indexedTileCount*9/10
+		})
+		for index, result := range s.client.GetBatch(background, simcluster.Bucket, s.keys) {
+			original := originals[index]
+			if result.Err != nil || !bytes.Equal(result.Data, original.Data) || result.Info.MD5 != original.Info.MD5 ||
+				result.Info.ModifiedAt.Before(original.Info.ModifiedAt) {
+				s.Fatalf("%s has the info %+v and the error %v, expected %+v", s.keys[index], result.Info, result.Err, original.Info)
+			}
 		}
 	})
 }

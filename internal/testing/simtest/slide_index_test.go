@@ -38,6 +38,11 @@ type indexedSlide struct {
 const indexedTileCount = 200
 
 func runWithIndexedSlide(t *testing.T, scenario func(s *indexedSlide)) {
+	runWithIndexedSlideOf(t, "", scenario)
+}
+
+// runWithIndexedSlideOf appends noteSuffix to the metadata of each tile.
+func runWithIndexedSlideOf(t *testing.T, noteSuffix string, scenario func(s *indexedSlide)) {
 	t.Parallel()
 	options := simcluster.Options{Seed: 1, NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: 16 << 10}}
 	options.Configure = func(config *node.Config) {
@@ -48,7 +53,7 @@ func runWithIndexedSlide(t *testing.T, scenario func(s *indexedSlide)) {
 		var halves [2][]client.Tile
 		for index := range indexedTileCount {
 			added := r.newTile(fmt.Sprintf("slide/%03d.jpeg", index), 6000+index)
-			added.Attributes.Metadata = map[string]string{"note": fmt.Sprintf("remark-%03d", index)}
+			added.Attributes.Metadata = map[string]string{"note": fmt.Sprintf("remark-%03d%s", index, noteSuffix)}
 			halves[index%2], s.keys = append(halves[index%2], added), append(s.keys, added.Key)
 		}
 		r.Require(r.observer.uploadTiles(background, halves[0]...))

@@ -135,6 +135,7 @@ const (
 
 	MethodGetReferencedDigest = Method(290)
 	MethodTakeBudget          = Method(295)
+	MethodRecomputeDetails    = Method(296)
 
 	// The change feed. The messages are in package feed.
 	MethodAppendChanges     = Method(280)
@@ -157,6 +158,7 @@ const (
 	MethodProbeCoordinator   = 179 | Public // nothing -> nothing
 	MethodExportSetAsideMaps = Method(180)  // nothing -> the results of control.ExportCachedMap
 	MethodAbortLostUpload    = 185 | Public // upload -> nothing
+	MethodSalvageTiles       = 186 | Public // routing keys -> the number of salvaged tiles
 )
 
 // Package health: 300 to 309.
