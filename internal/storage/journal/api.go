@@ -78,7 +78,7 @@ type Record struct {
 	// MaxDelay lets the record wait this long for another record's sync, to save padding.
 	MaxDelay time.Duration
 	// NeedsConfirmation delays OnDurable until the loss of the record would make Open fail. That costs a second
-	// sync and one block for the first frame of an extent, and for each frame below feature level 3.
+	// sync and one block for the first frame of an extent, and for each frame without a proof of its end.
 	NeedsConfirmation bool
 	// IsFinal announces a clean stop, after which the files stay valid even if their holes are filled.
 	IsFinal bool

@@ -138,7 +138,7 @@ func (j *extentJournal) takeRemovableExtent(now time.Duration) (*extent, time.Du
 		if !e.isFree {
 			continue
 		}
-		if e.mustErase || e.isSingleUse || e.layout != j.chooseLayout() || e.size != j.config.ExtentSize || j.isShortOfSpace() {
+		if e.mustErase || e.layout != j.chooseLayout() || e.size != j.config.ExtentSize || j.isShortOfSpace() {
 			j.extents = slices.Delete(j.extents, index, index+1)
 			return e, 0
 		}

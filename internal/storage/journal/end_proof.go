@@ -10,16 +10,29 @@ import (
 )
 
 // Open must not take damage to the last frames for a write whose sync never returned. The proof of such a write is a
-// sector that still has the stamp of another generation, or a block that the file system has never allocated.
+// sector that still has the stamp of another generation. Only in the first use of a file, a hole is a proof too.
 // Where that proof may be unavailable, the manifest confirms the frame instead. See journal/decisions/sector-stamps.md.
 
-// noFileID is the frameHeader.fileID of a frame after which Open requires no proof.
-const noFileID = 0
+// These values of frameHeader.fileID identify no file.
+const (
+	// noFileID marks a frame after which Open requires no proof.
+	noFileID = 0
+	// overwriteFileID marks a frame whose blocks, and the block after them, had stamps before its write.
+	overwriteFileID = 1
+)
+
+// chooseFileID returns the frameHeader.fileID of the next frame of e, which has frameSize bytes of content.
+func (e *extent) chooseFileID(frameSize int64) uint32 {
+	if e.isStamped && e.getMinFileSize(e.writeOffset+frameSize) <= e.stampedSize {
+		return overwriteFileID
+	}
+	return e.fileID
+}
 
 // getFileID identifies the file itself, because a copy need not have the same holes.
 func getFileID(file device.File) (uint32, error) {
 	identity, err := device.GetFileIdentity(file)
-	return max(wire.Checksum([]byte(identity)), noFileID+1), err
+	return max(wire.Checksum([]byte(identity)), overwriteFileID+1), err
 }
 
 // probeHoles returns the ID of a new file, or noFileID if its file system does not show each unwritten block as a hole.
@@ -46,9 +59,9 @@ type blockState struct {
 	isHole, isZero               bool
 }
 
-// isUnwritten reports that no write of the block in generation has completed.
-func (s blockState) isUnwritten(generation uint32) bool {
-	return s.isHole || s.validCount > 0 && (s.minGeneration != generation || s.maxGeneration != generation)
+// hasOtherGeneration proves that no write of the block in generation has completed.
+func (s blockState) hasOtherGeneration(generation uint32) bool {
+	return s.validCount > 0 && (s.minGeneration != generation || s.maxGeneration != generation)
 }
 
 func (s blockState) isDamaged() bool { return !s.isHole && s.validCount < sectorsPerBlock }
@@ -77,12 +90,27 @@ func scanBlocks(file device.File, stored []byte, journalID uint64) (states []blo
 	return states, nil
 }
 
-// hasUnwrittenBlock takes content offsets. In a copy of the file, any block of zeros may have been a hole.
+// getStampedSize returns the size of the leading blocks that have only valid stamps.
+func getStampedSize(states []blockState) (size int64) {
+	for _, state := range states {
+		if state.validCount < sectorsPerBlock {
+			break
+		}
+		size += device.BlockSize
+	}
+	return size
+}
+
+// hasUnwrittenBlock takes content offsets of the last frame, or of the block after it. In a copy of the file, any block
+// of zeros may have been a hole.
 func (e *scannedExtent) hasUnwrittenBlock(start, end int64) bool {
 	blockSize := int64(e.getBlockSize())
 	states := e.blocks[start/blockSize : min(end/blockSize, int64(len(e.blocks)))]
-	isCopy := e.frames[len(e.frames)-1].fileID != e.actualFileID
-	return slices.ContainsFunc(states, func(state blockState) bool { return state.isUnwritten(e.generation) || isCopy && state.isZero })
+	fileID := e.frames[len(e.frames)-1].fileID
+	return slices.ContainsFunc(states, func(state blockState) bool {
+		mayBeHole := state.isHole || fileID != e.actualFileID && state.isZero
+		return state.hasOtherGeneration(e.generation) || mayBeHole && fileID != overwriteFileID
+	})
 }
 
 // checkEnd reports whether the last frame of e, which is the writer's last, is torn. It returns ErrCorrupt if a synced

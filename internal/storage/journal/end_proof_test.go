@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 	"time"
@@ -74,6 +75,60 @@ func TestDamageToTheLastStampedFrameNeverLosesItSilently(t *testing.T) {
 	}
 }
 
+func (h *harness) punchHole(name string, offset, size int64) {
+	file, err := h.disk.Attach(h.main).Open(name)
+	h.requireNoError(err)
+	h.requireNoError(errors.Join(file.Discard(offset, size), file.Sync()))
+}
+
+func TestHoleOrZerosInARecycledExtentNeverLoseAFrameSilently(t *testing.T) {
+	for name, damage := range map[string]func(*harness, FrameInfo){
+		"hole for the frame": func(h *harness, last FrameInfo) { h.punchHole(last.Extent, last.Offset, last.Size) },
+		"hole for its last block": func(h *harness, last FrameInfo) {
+			h.punchHole(last.Extent, last.Offset+last.Size-device.BlockSize, device.BlockSize)
+		},
+		"hole for the end": func(h *harness, last FrameInfo) { h.punchHole(last.Extent, last.Offset, testExtentSize-last.Offset) },
+		"zeroed frame in a copy": func(h *harness, last FrameInfo) {
+			h.writeZeros(last.Extent, last.Offset, last.Size)
+			h.disk = h.disk.CopyFiles()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			recycledCount := 0
+			for count := uint64(20); count <= 60; count++ {
+				runSimulation(t, count, func(h *harness) {
+					firstGenerations := map[string]uint32{}
+					var last FrameInfo
+					for index := range count {
+						if index == count-3 && count%2 == 0 {
+							h.requireNoError(h.restartJournal())
+						}
+						h.ReleasePayload(makeID(index))
+						h.ReleaseLog(Sequence(index))
+						h.commitStampedRecords(1, 1)
+						last = h.findFrame(Sequence(index + 1))
+						firstGenerations[last.Extent] = cmp.Or(firstGenerations[last.Extent], last.Generation)
+					}
+					if last.Generation == firstGenerations[last.Extent] {
+						return
+					}
+					h.process.Kill()
+					h.disk.Crash(h.world.Rand)
+					recycledCount++
+					damage(h, last)
+					if err := h.openJournal(); !errors.Is(err, ErrCorrupt) && h.replayed[last.FirstSequence] == nil {
+						t.Fatalf("Open returned %v without record %d, expected ErrCorrupt", err, last.FirstSequence)
+					}
+				})
+			}
+			if recycledCount < 25 {
+				t.Fatalf("%d last frames were in a recycled extent, expected at least 25", recycledCount)
+			}
+		})
+	}
+}
+
 func TestZeroedLastFrameOfARealFileIsCorruption(t *testing.T) {
 	directory, err := device.OpenDirectory(t.TempDir(), device.Options{})
 	if err != nil {
@@ -120,8 +175,13 @@ func TestRepeatedlyTornStampedFrameIsNoCorruption(t *testing.T) {
 }
 
 func TestStampedFrameNeedsOneWrite(t *testing.T) {
+	t.Run("new extent", func(t *testing.T) { checkSingleWrite(t, 1) })
+	t.Run("recycled extent", func(t *testing.T) { checkSingleWrite(t, 60) })
+}
+
+func checkSingleWrite(t *testing.T, earlierCount uint64) {
 	runSimulation(t, 1, func(h *harness) {
-		h.commitStampedRecords(1, 1)
+		h.commitStampedRecords(earlierCount, 1)
 		h.sleep(idleTime / 10)
 		before := h.disk.GetCounters().Written[device.CauseJournal]
 		commitRecord(h.main, h.Journal, Record{Log: makeLog(2), NeedsConfirmation: true})

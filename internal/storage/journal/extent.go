@@ -30,12 +30,12 @@ type extent struct {
 	size       int64
 	generation uint32
 	isMove     bool
-	// fileID is noFileID unless each block is stamped or a hole.
+	// fileID is noFileID unless this is the first use of the file, and each block is stamped or a hole.
 	fileID uint32
+	// stampedSize is the size of the leading blocks of the file that had durable stamps when this use began or resumed.
+	stampedSize int64
 	// provesEnd means that Open would check the block at writeOffset.
 	provesEnd bool
-	// isSingleUse keeps a file from being recycled, because a new one may have a fileID.
-	isSingleUse bool
 	// writeOffset is the end of the last synced frame in the content.
 	writeOffset int64
 
@@ -105,7 +105,6 @@ func (j *extentJournal) createFile(e *extent) (err error) {
 		return err
 	}
 	if e.fileID, err = probeHoles(e.file, j.journalID); errors.Is(err, device.ErrNoSpace) {
-		e.isSingleUse = true
 		return nil
 	}
 	return err
@@ -194,7 +193,7 @@ func (j *extentJournal) selectExtent(frame *frameBuilder) *extent {
 	j.nextGeneration++
 	recycledIndex := -1
 	for index, e := range j.extents {
-		isUsable := e.isFree && !e.mustErase && !e.isSingleUse && e.size == selected.size && e.layout == selected.layout
+		isUsable := e.isFree && !e.mustErase && e.size == selected.size && e.layout == selected.layout
 		if isUsable && (recycledIndex < 0 || e.freeTime > j.extents[recycledIndex].freeTime) {
 			recycledIndex = index
 		}
@@ -204,7 +203,11 @@ func (j *extentJournal) selectExtent(frame *frameBuilder) *extent {
 		return selected
 	}
 	recycled := j.extents[recycledIndex]
-	selected.name, selected.file, selected.fileID, selected.hasGarbage = recycled.name, recycled.file, recycled.fileID, !recycled.isSpare
+	selected.name, selected.file, selected.hasGarbage = recycled.name, recycled.file, !recycled.isSpare
+	if recycled.isSpare {
+		selected.fileID = recycled.fileID
+	}
+	selected.stampedSize = max(recycled.stampedSize, recycled.getFileOffset(recycled.writeOffset))
 	j.extents[recycledIndex], *open = selected, selected
 	j.updateExtents()
 	return selected

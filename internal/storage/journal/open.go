@@ -169,7 +169,7 @@ func (e *scannedExtent) scanFile(disk device.Disk, journalID uint64) (err error)
 		if e.actualFileID, err = getFileID(e.file); err != nil {
 			return err
 		}
-		content = removeStamps(content)
+		e.stampedSize, content = getStampedSize(e.blocks), removeStamps(content)
 	}
 	if e.frames = e.scanFrames(content, journalID); len(e.frames) > 0 {
 		last := e.frames[len(e.frames)-1]
@@ -178,7 +178,6 @@ func (e *scannedExtent) scanFile(disk device.Disk, journalID uint64) (err error)
 			e.fileID = e.actualFileID
 		}
 	}
-	e.isSingleUse = e.isStamped && e.fileID == noFileID
 	if isNewer || slices.ContainsFunc(e.frames, func(frame *scannedFrame) bool { return frame.isUndecodable }) {
 		return fmt.Errorf("%w: %s has a frame of an unknown format", device.ErrNewerFormat, e.name)
 	}

@@ -184,7 +184,7 @@ func (j *extentJournal) commitFrame(frame *queuedFrame) error {
 			j.cleanerSignal.Notify()
 		}
 		// Open looks for this frame only if the manifest makes it miss an earlier record of the same extent.
-		isProvable := destination.provesEnd && j.logStart < frame.firstSequence
+		isProvable := destination.provesEnd && frame.fileID != noFileID && j.logStart < frame.firstSequence
 		mustConfirm = frame.needsConfirmation && !isProvable
 		destination.provesEnd = frame.fileID != noFileID && (isProvable || mustConfirm)
 		j.completeFrame(destination, &frame.frameBuilder)
@@ -219,7 +219,7 @@ func (j *extentJournal) persistFrame(frame *queuedFrame) (destination *extent, e
 			if destination != nil {
 				j.splitPayloads(frame, destination)
 				if !j.isStopping.Load() {
-					frame.fileID = destination.fileID
+					frame.fileID = destination.chooseFileID(frame.getSize())
 				}
 			}
 		}
