@@ -62,3 +62,6 @@ The log can also have a stale `changed` after the listing's `completed`, so `pre
 `tile.IsCompletionMarker` compared a key with its locality prefix, and so did not know `slides/0017/_SUCCESS`, which the shards do count. `upload`, and a tar upload or an
 import that completes, stored it among the tiles, also when one of them failed. Every key that ends in `/_SUCCESS` is now a marker, as in the shards and in Python, and `upload` completes a numbered directory.
 `TestTarUploadStoresTheMarkerOfANumberedDirectoryLast` and `TestUpload` fail without that.
+
+The independent check then found the converse: completing `n/0017/` also put `n/_SUCCESS`, which made a half-uploaded `n/0018/` complete for readers. An upload now completes nothing outside its destination,
+and no directory whose numbered child has a marker. Numbered directories without markers, uploaded through their parent, remain one slide: the names do not tell `n/0017/a.dcm` from `S.zarr/0/a`.

@@ -28,7 +28,7 @@ func (e *extraction) addSlide(key string, size int64) (isMarker bool, err error)
 	if e.slides == nil {
 		return false, nil
 	}
-	if e.slides.AddKey(key); len(e.slides) > maxCompletedSlideCount {
+	if e.slides.AddKey(e.request.key, key); len(e.slides) > maxCompletedSlideCount {
 		return false, newBadRequest("InvalidArchive", "the archive has more than %d slides to complete", maxCompletedSlideCount)
 	}
 	if isMarker = tile.IsCompletionMarker(key); isMarker && size > 0 {

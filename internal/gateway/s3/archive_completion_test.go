@@ -58,5 +58,8 @@ func TestTarUploadStoresTheMarkerOfANumberedDirectoryLast(t *testing.T) {
 		if _, err := store.Head(t.Context(), testBucket, marker); (err == nil) != (failingKey == "") {
 			t.Errorf("with the failing key %q, the head of the marker returned %v", failingKey, err)
 		}
+		if _, err := store.Head(t.Context(), testBucket, "own/_SUCCESS"); err == nil {
+			t.Error("the upload has completed the parent of its slide")
+		}
 	}
 }

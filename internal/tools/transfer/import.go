@@ -168,7 +168,7 @@ func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info 
 		return nil // The root of a bucket has no directory marker.
 	}
 	if i.slides != nil {
-		if i.slides.AddKey(key); tile.IsCompletionMarker(key) {
+		if i.slides.AddKey(i.destination.getDirectory().Prefix, key); tile.IsCompletionMarker(key) {
 			if info.Size() > 0 {
 				return fmt.Errorf("the marker has %d bytes; with --complete it must be empty", info.Size())
 			}

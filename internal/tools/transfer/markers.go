@@ -52,7 +52,7 @@ func (q *markerQueue[Marker]) recordFailures(observer progress.Observer) progres
 func (q *markerQueue[Marker]) flushMarkers(write func([]Marker) error, reject func(Marker)) error {
 	slides := tile.SlideSet{}
 	for slide := range q.markers {
-		slides[slide] = true
+		slides.AddSlide(slide)
 	}
 	defer clear(q.markers)
 	for _, names := range slides.ListMarkers() {

@@ -213,18 +213,21 @@ func (u *uploader) completeSlides(ctx context.Context, slides []*slide) error {
 		}
 		files, own := found.indexFiles(), tile.SlideSet{}
 		for key := range files {
-			own.AddKey(key)
+			own.AddKey(found.name, key)
 		}
-		for directory := range own {
-			if !strings.HasPrefix(directory, found.name) {
-				directory = found.name // Its name is a coordinate, such as 0017.
-			}
-			key := directory + tile.CompletionMarker
-			if directories[directory] {
-				continue
-			}
-			directories[directory], markers[key] = true, cmp.Or(files[key], &file{fileVersion: fileVersion{key: key}, slide: found})
-			if directory == found.name {
+		if found.isPyramid() && found.name != "" {
+			own.AddSlide(found.name)
+		}
+		keys := slices.Concat(own.ListMarkers()...)
+		isDivided := !found.isPyramid() && len(keys) > 0 && !slices.Contains(keys, found.name+tile.CompletionMarker)
+		if isDivided {
+			u.AddNotice("only the directories with a %s are completed in %q", tile.CompletionMarker, found.name)
+		}
+		for _, key := range keys {
+			directory, _ := tile.GetMarkedSlide(key)
+			directories.AddSlide(directory)
+			markers[key] = cmp.Or(files[key], &file{fileVersion: fileVersion{key: key}, slide: found})
+			if directory == found.name || isDivided {
 				outermost = append(outermost, markers[key])
 			}
 		}
@@ -243,7 +246,7 @@ func (u *uploader) completeSlides(ctx context.Context, slides []*slide) error {
 	}
 	for _, marker := range selectFiles(outermost, func(*file) bool { return true }) {
 		u.AddSummary(progress.Summary{CompletedCount: 1})
-		u.AddNotice("completed %q", marker.slide.name)
+		u.AddNotice("completed %q", strings.TrimSuffix(marker.key, tile.CompletionMarker))
 	}
 	return nil
 }
