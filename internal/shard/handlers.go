@@ -144,7 +144,8 @@ func (s *Service) findLeader(shard clustermap.ShardID, origin rpc.Sender, method
 	if method&rpc.Public != 0 && hosted.isUnfilledChild(sender.clusterMap) {
 		return nil, sender, describeError(hosted.raft, codec.ErrWrongShard)
 	}
-	if sender.accessKey != "" && !s.HasCurrentCredentials() {
+	// Without a lease, even a refreshed map may be that of a control group which a forced recovery has replaced.
+	if (sender.accessKey != "" || method == rpc.MethodReadChanges) && !s.HasCurrentCredentials() {
 		return nil, sender, protocol.Header{Status: protocol.StatusUnavailable, Message: clustermap.StaleCredentialsMessage}
 	}
 	sender.keys = hosted.state.GetRange()

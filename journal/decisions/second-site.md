@@ -22,6 +22,11 @@ A wrong guess: that a forced recovery of the control group keeps the table. It k
 An independent check found three losses of data, all from evidence that had aged. A round that waited through a forced recovery of the source deleted what that had lost; one that waited through a failover deleted the new tiles. I had checked the cursor and the owner only before a round, and now do before each write.
 And the failover enabled a copied expire-all rule unseen; it now needs a flag.
 
+A fourth, reproduced in `simtest/recovery_feed_test.go`: the log's leader refreshed its map only to refuse a cursor, and accepted one by its cached map. With the push of a recovery lost,
+a head said "not found" for a lost tile and the feed then accepted the old cursor, which is all that a delete at the backup needs. The window lasts until the leader's next heartbeat or lease poll succeeds.
+Every cursor is now judged on a refreshed map. A refresh alone was not enough: a cut-off quorum of the old control group answers it, and a gateway's client is exempt from the lease, so the feed requires the lease itself.
+The price is one shared call to the control leader for each read, and no feed without the control group. A flag for the follower's confirmations alone was rejected, because any reader may mirror deletes.
+
 The test that truncates 2% of the responses once timed out. One broken batch read became thousands of single reads, a truncated 404 among them ended the round, and each repetition was larger.
 A follower now resumes a batch read, takes a key that a whole one lacks as deleted, and retries a truncated error.
 
@@ -45,6 +50,5 @@ At 360 tiles a second, 72 MB of the scanners' 97 MB were staged.
 - Not measured: a real link, several partitions, a first comparison at scale.
 - The audit copy is not redacted by later purges. Holds arrive a few rounds after `complete_until`.
 - The measured load has no reads or deletes. Only the last Deep Zoom run has the checks before each write, which add a round trip to overwrites and deletes.
-- The leader of the change log confirms a cursor by its own map. One that has missed the map of a recovery would confirm it wrongly; no test aims at that.
 - An unreadable tile of the source takes 10 s to fail, 128 at a time: 1,657 of them held one round for 144 s.
 - The service unit has passed only `systemd-analyze verify`.

@@ -61,11 +61,12 @@ func (l *LogServer) getIdentity(clusterMap *clustermap.Map, bucket string) (iden
 	}, nil
 }
 
-// findStart returns the position at which request starts, or why it is refused. It refuses only on a current map.
+// findStart returns the position at which request starts, or why it is refused. It judges a cursor only on a current map,
+// because a follower takes an accepted cursor as proof that the tiles which the cluster lacks were deleted, and not lost.
 func (l *LogServer) findStart(request *protocol.ReadChangesRequest) (start protocol.FeedPosition, refusal string, err error) {
 	from := request.From
 	identity, err := l.getIdentity(l.term.Maps.GetMap(), request.Filter.Bucket)
-	if err != nil || from != nil && from.Identity != identity {
+	if err != nil || from != nil {
 		var current *clustermap.Map
 		if current, err = l.term.RefreshMap(); err == nil {
 			identity, err = l.getIdentity(current, request.Filter.Bucket)
