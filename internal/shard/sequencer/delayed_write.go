@@ -95,7 +95,8 @@ func (g *WritePrecondition) GetIdentity() writehistory.Origin {
 func (g *WritePrecondition) describeOrigin() writehistory.Origin {
 	origin := g.GetIdentity()
 	origin.SignatureAge, origin.AgeCorrection = g.Signature.Age, g.AgeCorrection
-	origin.ConnectionID, origin.MayHaveWaited = uint32(g.Call.ConnectionID), g.Signature.MayHaveWaited
+	// A write with a ticket is not compared with its signature, whatever the age of that.
+	origin.ConnectionID, origin.MayHaveWaited = uint32(g.Call.ConnectionID), g.Signature.MayHaveWaited || g.Call.HasTicket
 	return origin
 }
 
@@ -124,7 +125,8 @@ func (g *WritePrecondition) CompareWithSignature(other *writehistory.Origin) (ag
 	// A leader's correction may be a wait too, so the ages must also agree as the gateways have measured them.
 	difference = max(difference.Abs(), (difference - other.AgeCorrection + g.AgeCorrection).Abs())
 	if isComparable && other.SignatureAge != 0 && difference <= protocol.MaxFreshSignatureAge {
-		return other.Age + max(other.SignatureAge+signatureResolution/2, 0), true
+		// A write with a fresh signature has not been compared with the changes since its date.
+		return other.Age + max(other.SignatureAge+signatureResolution/2, 0), other.SignatureAge > protocol.MaxFreshSignatureAge+maxSignedExtension
 	}
 	return other.Age, false
 }

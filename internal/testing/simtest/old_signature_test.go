@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/node"
+	"stripeseal/internal/testing/faulttest/history"
 	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
@@ -241,6 +242,36 @@ func TestOldSignatureDoesNotUndoPutThatWaitedWithACachedFence(t *testing.T) {
 				r.requireErrorIs("the abandoned delete", r.Dial(r.Main, "writer:1").Delete(router.WithCaller(background, release()), simcluster.Bucket, "slide/0"), client.ErrRefused)
 				r.Require(r.observer.headTile(background, "slide/0"))
 			})
+		})
+	}
+}
+
+// The second put was not compared with its signature, so it does not show that no change has followed that date.
+func TestUncheckedWriteWithTheSameDateDoesNotHideAnEarlierChange(t *testing.T) {
+	t.Parallel()
+	for _, hasTicket := range []bool{false, true} {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+			const key = "slide/0"
+			gateway := r.newCaller("gateway:1")
+			r.Sleep(3*time.Second - time.Duration(r.Main.WallTime().Nanosecond()))
+			abandoned := r.signRequest(s3Request{kind: history.Put, tile: r.newTile(key, 100)})
+			second := r.signRequest(s3Request{kind: history.Put, tile: r.newTile(key, 100)})
+			r.Sleep(400 * time.Millisecond)
+			r.putKeys(key)
+			if r.Sleep(400 * time.Millisecond); hasTicket {
+				ticket, err := gateway.serveTicketRequest(r.drawCallID(), key)
+				r.Require(err)
+				second.ticket = ticket
+				r.Sleep(600 * time.Millisecond)
+			}
+			call := gateway.beginCall()
+			err := gateway.serveRequest(second)
+			gateway.recordOperation(describeWrite(history.Put, "second write", second.tile), call, err)
+			r.Require(err)
+			r.Sleep(700 * time.Millisecond)
+			if err := gateway.serveRequest(abandoned); !errors.Is(err, client.ErrRefused) {
+				r.Fatalf("with hasTicket %t, the abandoned put returned %v, expected ErrRefused", hasTicket, err)
+			}
 		})
 	}
 }
