@@ -125,6 +125,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	c.hasInput = c.hasInput || size > 0
 	if err != nil && !c.hasInput {
+		refusePlaintext(err)
 		return 0, io.EOF
 	}
 	return size, err
