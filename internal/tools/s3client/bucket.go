@@ -79,7 +79,7 @@ type endpoint struct {
 // NewBucket validates config. It makes no request.
 func NewBucket(config Config) (*Bucket, error) {
 	if len(config.Endpoints) == 0 || config.Timeout <= 0 {
-		return nil, fmt.Errorf("the source has %d endpoints and the timeout %v; both must be positive", len(config.Endpoints), config.Timeout)
+		return nil, fmt.Errorf("the endpoint count is %d and the timeout %v; both must be positive", len(config.Endpoints), config.Timeout)
 	}
 	b := &Bucket{config: config, httpClient: newHTTPClient(config)}
 	b.credentials = credentials.NewStaticCredentialsProvider(config.AccessKey, config.SecretKey, config.SessionToken)
@@ -87,7 +87,7 @@ func NewBucket(config Config) (*Bucket, error) {
 		parsed, err := url.Parse(text)
 		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" || strings.TrimSuffix(text, "/") != parsed.Scheme+"://"+parsed.Host {
 			// The text may have a password.
-			return nil, fmt.Errorf("source endpoint %d is invalid; expected http[s]://HOST[:PORT]", index+1)
+			return nil, fmt.Errorf("endpoint %d of %d is invalid; expected http[s]://HOST[:PORT]", index+1, len(config.Endpoints))
 		}
 		base := strings.TrimSuffix(text, "/")
 		b.endpoints = append(b.endpoints, &endpoint{url: base, client: s3.New(s3.Options{
@@ -235,11 +235,18 @@ func (b *Bucket) sendAttempt(ctx context.Context, target *endpoint, method, path
 	}
 	response, err := b.httpClient.Do(request)
 	if err != nil {
-		return nil, newResponseError(&http.Response{}, err)
+		return nil, transportError{err}
 	}
 	b.recordLeader(ctx, response)
 	return response, nil
 }
+
+// transportError is an attempt without a response. Its message omits the status code 0.
+type transportError struct{ cause error }
+
+func (e transportError) Error() string { return e.cause.Error() }
+
+func (e transportError) Unwrap() error { return newResponseError(&http.Response{}, e.cause) }
 
 func newResponseError(response *http.Response, err error) error {
 	return &smithyhttp.ResponseError{Response: &smithyhttp.Response{Response: response}, Err: err}

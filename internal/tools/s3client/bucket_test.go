@@ -56,3 +56,27 @@ func TestInvalidEndpointsAreRefusedWithoutTheirText(t *testing.T) {
 		}
 	}
 }
+
+func TestEnsureBucketNamesTheCauseOfAFailure(t *testing.T) {
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			writer.WriteHeader(http.StatusNotFound)
+		} else {
+			writer.WriteHeader(http.StatusForbidden)
+		}
+	})
+	for expected, server := range map[string]*httptest.Server{
+		`the bucket "slides" does not exist, and its creation has failed`: httptest.NewServer(handler),
+		`open the bucket "slides": Get "https://`:                         httptest.NewTLSServer(handler),
+	} {
+		t.Cleanup(server.Close)
+		bucket, err := NewBucket(Config{Endpoints: []string{server.URL}, Region: "region", Bucket: "slides", AccessKey: "access", SecretKey: "secret", Timeout: time.Minute})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(bucket.Close)
+		if err := bucket.EnsureBucket(t.Context()); err == nil || !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("the error is %v, expected the prefix %q", err, expected)
+		}
+	}
+}

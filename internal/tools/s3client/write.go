@@ -28,17 +28,21 @@ const (
 
 // EnsureBucket creates the bucket if it does not exist.
 func (b *Bucket) EnsureBucket(ctx context.Context) error {
+	isMissing := false
 	_, err := sendRequest(ctx, b, func(target *endpoint) ([]byte, error) {
 		body, err := b.exchangeBodies(ctx, target, http.MethodGet, "location=", nil)
-		if getStatusCode(err) == http.StatusNotFound {
+		if isMissing = getStatusCode(err) == http.StatusNotFound; isMissing {
 			return b.exchangeBodies(ctx, target, http.MethodPut, "", nil)
 		}
 		return body, err
 	})
-	if err != nil && getStatusCode(err) != http.StatusConflict {
-		return fmt.Errorf("open the bucket %q: %w", b.config.Bucket, err)
+	switch {
+	case err == nil || getStatusCode(err) == http.StatusConflict:
+		return nil
+	case isMissing:
+		return fmt.Errorf("the bucket %q does not exist, and its creation has failed: %w", b.config.Bucket, err)
 	}
-	return nil
+	return fmt.Errorf("open the bucket %q: %w", b.config.Bucket, err)
 }
 
 // exchangeBodies makes one attempt of a request to the bucket, and returns the body of a response with the status 200.
