@@ -78,7 +78,8 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 	return firstErr
 }
 
-// readPrefixFile skips empty lines, which would select the whole bucket.
+// readPrefixFile skips blank lines, because an empty prefix would select the whole bucket. It refuses a prefix with
+// surrounding white space, which --missing-ok would otherwise report as purged.
 func (c *purgeCommand) readPrefixFile() ([]string, error) {
 	if c.Prefix != "" || c.IsAll {
 		return nil, errors.New("--prefix-file cannot be used together with --prefix or --all")
@@ -92,7 +93,16 @@ func (c *purgeCommand) readPrefixFile() ([]string, error) {
 		return nil, fmt.Errorf("decode --prefix-file %q: %w", c.PrefixFile, err)
 	}
 	isLineEnd := func(character rune) bool { return character == '\n' || character == '\r' }
-	prefixes := strings.FieldsFunc(text, isLineEnd)
+	var prefixes []string
+	for line := range strings.FieldsFuncSeq(text, isLineEnd) {
+		switch strings.TrimSpace(line) {
+		case "":
+		case line:
+			prefixes = append(prefixes, line)
+		default:
+			return nil, fmt.Errorf("--prefix-file %q: the line %q starts or ends with white space; remove it, or pass that prefix with --prefix", c.PrefixFile, line)
+		}
+	}
 	if err := (&protocol.PurgeRequest{Prefixes: prefixes}).Validate(); err != nil {
 		return nil, fmt.Errorf("--prefix-file %q: %w", c.PrefixFile, err)
 	}

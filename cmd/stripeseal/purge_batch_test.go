@@ -33,7 +33,8 @@ func TestPurgeOfAPrefixFile(t *testing.T) {
 	requireSubstring(t, runPurge(purgeNoMatchExitCode, "stduy/\nstudy-1\n"), `check the spelling of "stduy/"`)
 	const utf16Line = "\xff\xfex\x00/\x00\r\x00\n\x00"
 	requireSubstring(t, runPurge(purgeNoMatchExitCode, utf16Line), `check the spelling of "x/"`)
-	requireSubstring(t, runPurge(1, "\n"), "has 0 prefixes")
+	requireSubstring(t, runPurge(1, "\n \t\n"), "has 0 prefixes")
+	requireSubstring(t, runPurge(1, "study-1/ \n", "--missing-ok"), `the line "study-1/ " starts or ends with white space`)
 	requireSubstring(t, runPurge(1, strings.Repeat("a\n", 1001)), "has 1001 prefixes")
 	requireSubstring(t, runPurge(1, "a\n", "--all"), "cannot be used together")
 }
