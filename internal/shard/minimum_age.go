@@ -64,12 +64,20 @@ func (w *tileWriter) protectYoungTiles(request *protocol.WriteRequest, holds *cl
 }
 
 // repairsLostTile reports whether mutation puts back the content of a lost tile, on the condition that it has the same MD5.
-// A locked retention could otherwise keep a tile unreadable for years.
+// If that is lost too, only the size must be the same. A locked retention could otherwise keep a tile unreadable for years.
 func (w *tileWriter) repairsLostTile(bucket string, mutation *protocol.Mutation) bool {
-	if mutation.Kind != protocol.MutationPut || mutation.Condition != protocol.ConditionMD5 || mutation.ExpectedMD5 != mutation.Info.MD5 {
+	if mutation.Kind != protocol.MutationPut || mutation.Condition != protocol.ConditionMD5 {
 		return false
 	}
 	manifest, _ := tile.SplitManifest(mutation.Info.Attributes)
+	if mutation.ExpectedMD5 == tile.LostMD5 {
+		records, err := w.jobs.Details.ReadRecords([]tile.RoutingKey{tile.NewRoutingKey(bucket, mutation.Key)})
+		if err != nil || manifest != nil || records[0].Entry.Info.Size != len(mutation.Data) {
+			return false
+		}
+	} else if mutation.ExpectedMD5 != mutation.Info.MD5 {
+		return false
+	}
 	states := w.checkReadability(bucket, []string{mutation.Key})
 	return states[0] == protocol.OutcomeLost && (manifest != nil || md5.Sum(mutation.Data) == mutation.Info.MD5)
 }

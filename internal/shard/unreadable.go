@@ -59,8 +59,11 @@ func (l *leader) recomputeDetails(sender caller, query *recomputeQuery) (codec.E
 	if slices.ContainsFunc(query.keys, isOutside) || l.term.State.IsImporting() {
 		return nil, codec.ErrWrongShard
 	}
-	count, err := l.jobs.Details.Recompute(query.keys, func(entry *tileindex.Entry) bool {
-		return l.jobs.SlideIndexer.AreDetailsLost(entry) && l.term.Maps.GetMap().CheckLossesAreFinal() == nil
+	count, err := l.jobs.Details.Recompute(query.keys, func(entry *tileindex.Entry) (areDetailsLost, isContentLost bool) {
+		if l.term.Maps.GetMap().CheckLossesAreFinal() != nil {
+			return false, false
+		}
+		return l.jobs.SlideIndexer.CheckLoss(entry)
 	})
 	return rawResponse(wire.AppendUvarint(nil, count)), err
 }

@@ -73,7 +73,8 @@ But one table covers up to 196,608 tiles, about 40 stripes, and a layout's check
 | **`unreadable --salvage` recomputes them** | Chosen. It commits ordinary entries by the existing `ExpandOperation`, so no format changes. It shares its refusals with `audit --discard-unreadable`. |
 
 On six real nodes the same check then read all 12,280 tiles, with their ETags, after a salvage of 1 s. The random simulation never loses a stripe, so only a directed one has the salvage.
-A salvaged tile has no attributes. Retained tiles have whole entries, and need none.
+The check next found that `upload` and `import` could not repair a tile that had lost its content too, because its head failed. The salvage now gives it an entry with a zero MD5.
+A head that reports the loss by itself would have let an upload of another specimen overwrite intact tiles without trailers. A salvaged tile has no attributes. Retained tiles have whole entries, and need none.
 
 ## Open
 

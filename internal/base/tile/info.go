@@ -35,3 +35,6 @@ func ReadInfo(reader *wire.Reader) Info {
 	info.Attributes = reader.Raw(reader.Int(MaxAttributesSize))
 	return info
 }
+
+// LostMD5 is the MD5 of an unreadable tile whose own was lost with its listing table.
+var LostMD5 [md5.Size]byte

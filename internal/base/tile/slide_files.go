@@ -34,12 +34,14 @@ func IsDescriptor(key string) bool {
 // Comparison says whether a key is stored with a given ETag.
 type Comparison string
 
-// The values of a Comparison. ComparisonLost is an equal ETag whose content is unreadable.
+// The values of a Comparison. ComparisonLost is an equal ETag whose content is unreadable, and ComparisonUnknown
+// an unreadable tile with LostMD5.
 const (
 	ComparisonAbsent    Comparison = "absent"
 	ComparisonEqual     Comparison = "equal"
 	ComparisonDifferent Comparison = "different"
 	ComparisonLost      Comparison = "lost"
+	ComparisonUnknown   Comparison = "unknown"
 )
 
 // IfMatchRecord is the PAX record with which a member of a tar upload replaces only a tile that has the given MD5.

@@ -52,6 +52,8 @@ func (r *request) compareETags() error {
 			comparison := tile.ComparisonDifferent
 			if digest, partCount, isValid := parseETag(pairs[2*len(comparisons)+1]); result.Err != nil {
 				comparison = tile.ComparisonAbsent
+			} else if result.Info.MD5 == tile.LostMD5 && isLost[part[index]] {
+				comparison = tile.ComparisonUnknown
 			} else if isValid && digest == result.Info.MD5 && partCount == result.Info.GetPartCount() {
 				if comparison = tile.ComparisonEqual; isLost[part[index]] {
 					comparison = tile.ComparisonLost

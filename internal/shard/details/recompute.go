@@ -15,16 +15,19 @@ import (
 	"stripeseal/internal/storage/stripe"
 )
 
-// Recompute expands the indexed tiles among keys. If the details of one are unreadable and areDetailsLost holds, it computes
-// the checksum and the MD5 from the content. Such a tile loses its attributes, and gets the upper bound of its time.
-// The result is the number of those tiles. It omits the ones whose content is unreadable too, which stay indexed.
-func (s *Source) Recompute(keys []tile.RoutingKey, areDetailsLost func(*tileindex.Entry) bool) (count int, err error) {
+// LossCheck reports what an indexed tile has lost permanently.
+type LossCheck func(*tileindex.Entry) (areDetailsLost, isContentLost bool)
+
+// Recompute expands the indexed tiles among keys. If the details of one are lost, it computes the checksum and the MD5 from
+// the content, and counts the tile. Such a tile loses its attributes, and gets the upper bound of its time. If its content
+// is lost too, it gets tile.LostMD5, so that it can be looked up and replaced like any other unreadable tile.
+func (s *Source) Recompute(keys []tile.RoutingKey, checkLoss LossCheck) (count int, err error) {
 	defer s.PinKeys(keys)()
 	records, err := s.Expand(keys, Access{Cause: device.CauseRepair})
 	if !errors.Is(err, ErrUnreadable) {
 		return 0, err
 	}
-	lost := slices.DeleteFunc(selectIndexed(records), func(record *tileindex.Record) bool { return !areDetailsLost(&record.Entry) })
+	lost := selectIndexed(records)
 	slices.SortFunc(lost, func(a, b *tileindex.Record) int {
 		first, second := a.Entry.Location, b.Entry.Location
 		return cmp.Or(state.CompareSegmentIDs(first.Segment, second.Segment), first.Offset-second.Offset)
@@ -34,11 +37,18 @@ func (s *Source) Recompute(keys []tile.RoutingKey, areDetailsLost func(*tileinde
 		if err := s.term.Sleep(0); err != nil {
 			return 0, err
 		}
+		areDetailsLost, isContentLost := checkLoss(&record.Entry)
+		if !areDetailsLost {
+			continue
+		}
 		location, info := record.Entry.Location, record.Entry.Info
 		if content, isIntact := chunks.readRange(s.findLayout(location.Segment), location.Offset, info.Size); isIntact {
 			info.Checksum, info.MD5 = wire.Checksum(content), md5.Sum(content)
 			record.Entry = tileindex.Entry{Location: location, Info: info}
 			count++
+		} else if isContentLost {
+			info.MD5 = tile.LostMD5
+			record.Entry = tileindex.Entry{Location: location, Info: info}
 		}
 	}
 	return count, s.CommitEntries(lost)

@@ -179,6 +179,12 @@ func hasLostDetails(entry *tileindex.Entry, broken map[chunkstore.SegmentID]*bro
 // AreDetailsLost reports whether the details of an indexed tile stay unreadable after the nodes that are expected
 // back have returned.
 func (x *SlideIndexer) AreDetailsLost(entry *tileindex.Entry) bool {
+	areDetailsLost, _ := x.CheckLoss(entry)
+	return areDetailsLost
+}
+
+// CheckLoss is AreDetailsLost, and reports the same of the tile's content.
+func (x *SlideIndexer) CheckLoss(entry *tileindex.Entry) (areDetailsLost, isContentLost bool) {
 	clusterMap, broken := x.term.Maps.GetMap(), map[chunkstore.SegmentID]*brokenSegment{}
 	x.runner.lockShared()
 	defer x.runner.unlockShared()
@@ -188,5 +194,6 @@ func (x *SlideIndexer) AreDetailsLost(entry *tileindex.Entry) bool {
 			broken[id], _ = x.checkSegment(holder, clusterMap, chunkLost)
 		}
 	}
-	return hasLostDetails(entry, broken)
+	holder := broken[entry.Location.Segment]
+	return hasLostDetails(entry, broken), holder != nil && holder.hasLost(entry)
 }

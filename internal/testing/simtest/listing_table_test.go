@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/cluster/recovery"
@@ -73,16 +74,21 @@ func TestLostListingTableIsWrittenAgainFromTheTrailers(t *testing.T) {
 	})
 }
 
+func (s *indexedSlide) destroyTablesAndOneSegment() []chunkstore.SegmentID {
+	var lostSegment chunkstore.SegmentID
+	destroyed := s.destroySegments(func(id chunkstore.SegmentID) bool {
+		if lostSegment == (chunkstore.SegmentID{}) && !id.IsListingTable() && !id.IsCheckpointPart() {
+			lostSegment = id
+		}
+		return id == lostSegment || id.IsListingTable()
+	})
+	s.Sleep(2 * time.Minute)
+	return destroyed
+}
+
 func TestTilesThatLoseTheirPageAndTheirSegmentAreListedAsUnreadable(t *testing.T) {
 	runWithIndexedSlide(t, func(s *indexedSlide) {
-		var lostSegment chunkstore.SegmentID
-		destroyed := s.destroySegments(func(id chunkstore.SegmentID) bool {
-			if lostSegment == (chunkstore.SegmentID{}) && !id.IsListingTable() && !id.IsCheckpointPart() {
-				lostSegment = id
-			}
-			return id == lostSegment || id.IsListingTable()
-		})
-		s.Sleep(2 * time.Minute)
+		destroyed := s.destroyTablesAndOneSegment()
 		var failedKeys []string
 		var intactInfos []client.Info
 		for index, result := range s.client.GetBatch(background, simcluster.Bucket, s.keys) {
@@ -187,5 +193,31 @@ func TestSalvageRecoversTheContentOfTilesWithoutTrailers(t *testing.T) {
 				s.Fatalf("%s has the info %+v and the error %v, expected %+v", s.keys[index], result.Info, result.Err, original.Info)
 			}
 		}
+	})
+}
+
+func TestSalvageLetsAPutRepairTilesWithoutAnMD5UnderARetention(t *testing.T) {
+	runWithIndexedSlide(t, func(s *indexedSlide) {
+		s.Require(s.client.SetBucketSettings(background, simcluster.Bucket, client.BucketSettings{Retention: new(1000 * time.Hour)}))
+		originals := s.client.GetBatch(background, simcluster.Bucket, s.keys)
+		destroyed := s.destroyTablesAndOneSegment()
+		lostKeys := s.listUnreadable()
+		if count, err := s.salvageTiles(); count != 0 || err != nil || len(lostKeys) == 0 || !slices.Equal(s.listUnreadable(), lostKeys) {
+			s.Fatalf("a salvage of the lost tiles %q counted %d, and returned %v", lostKeys, count, err)
+		}
+		s.Sleep(time.Minute) // The tiles are indexed again.
+		for _, key := range lostKeys {
+			repair := client.Tile{Key: key, Data: []byte("other size"), Condition: client.Condition{IfMD5: &tile.LostMD5}}
+			if _, err := s.client.Put(background, simcluster.Bucket, repair); !errors.Is(err, client.ErrRetention) {
+				s.Fatalf("a put of another size to %s returned %v", key, err)
+			}
+			repair.Data = originals[slices.Index(s.keys, key)].Data
+			s.Require(getError(s.client.Put(background, simcluster.Bucket, repair)))
+			if _, err := s.client.Put(background, simcluster.Bucket, repair); !errors.Is(err, client.ErrConditionFailed) {
+				s.Fatalf("a second repair of %s returned %v", key, err)
+			}
+		}
+		s.waitUntilFreed(destroyed)
+		s.WaitUntilHealthy()
 	})
 }

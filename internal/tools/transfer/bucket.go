@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/tools/progress"
 	"stripeseal/internal/tools/s3client"
@@ -206,7 +207,9 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3client.Entr
 		switch {
 		case result.Err == nil:
 			existing, planned.condition = &result.Info, client.Condition{IfMD5: new(result.Info.MD5)}
-			planned.replacedAt = existing.ModifiedAt
+			if planned.replacedAt = existing.ModifiedAt; existing.MD5 == tile.LostMD5 {
+				existing = nil // Its content is lost, and its time is only an upper bound.
+			}
 		case planned.key == "" && planned.listed.Size == 0:
 			counts.CurrentCount++ // The root of a bucket has no directory marker.
 			continue

@@ -26,7 +26,9 @@ func selectFiles(files []*file, isSelected func(*file) bool) []*file {
 
 func isAbsent(member *file) bool { return member.comparison == tile.ComparisonAbsent }
 
-func isLost(member *file) bool { return member.comparison == tile.ComparisonLost }
+func isLost(member *file) bool {
+	return member.comparison == tile.ComparisonLost || member.comparison == tile.ComparisonUnknown
+}
 
 // uploadGroup sends nothing of a slide if one of its keys has other content.
 func (u *uploader) uploadGroup(ctx context.Context, slides []*slide) error {
@@ -183,6 +185,9 @@ func buildArchive(batch []*file) ([]byte, error) {
 		if isLost(member) {
 			// A retention permits only this form of a repair.
 			header.PAXRecords = map[string]string{tile.IfMatchRecord: member.etag}
+			if member.comparison == tile.ComparisonUnknown {
+				header.PAXRecords[tile.IfMatchRecord] = fmt.Sprintf("%x", tile.LostMD5)
+			}
 		}
 		if err := archive.WriteHeader(header); err != nil {
 			return nil, err
