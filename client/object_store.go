@@ -70,6 +70,29 @@ func (s objectStore) FindMissingPieces(ctx context.Context, routingKey tile.Rout
 	return tile.NewRoutingKey(upload.getPieceBucket(), upload.getDirectory()), nil
 }
 
+func (s objectStore) IsRetained(ctx context.Context, upload object.Upload) (bool, error) {
+	if !s.client.hasUndeletePeriod(upload.Bucket) {
+		return false, nil
+	}
+	info, err := s.client.Head(ctx, upload.Bucket, upload.Key)
+	if ignoreNotFound(err) != nil || err == nil && info.IsFromUpload(upload.ID) {
+		return false, err
+	}
+	return s.IsCommitted(ctx, upload)
+}
+
+func (s objectStore) LacksPieces(ctx context.Context, upload object.Upload) (bool, error) {
+	committed, err := s.client.findObject(ctx, newUploadRef(upload))
+	if err != nil || !committed.hasPieces() {
+		return false, err
+	}
+	if err := s.client.checkPieces(ctx, newUploadRef(upload), committed); !errors.Is(err, ErrChanged) && !errors.Is(err, ErrPartLost) {
+		return false, err
+	}
+	// The pieces of an object that has just expired are gone too.
+	return s.IsCommitted(ctx, upload)
+}
+
 func (s objectStore) IsTileLost(ctx context.Context, bucket, key string) (bool, error) {
 	items, err := s.client.listItems(ctx, bucket, ListOptions{Prefix: key, Limit: 1}, true)
 	return len(items) > 0 && items[0].Key == key && items[0].IsLost(), err

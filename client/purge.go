@@ -171,7 +171,7 @@ func (c *Client) purgeOnce(ctx context.Context, request protocol.PurgeRequest) (
 	request.ID = router.NewRequestID(c.scheduler)
 	var result PurgeResult
 	var running []clustermap.ShardID
-	isStarted := map[clustermap.ShardID]bool{}
+	isStarted, versionBounds := map[clustermap.ShardID]bool{}, map[clustermap.ShardID]string{}
 	// Each round adds the children of splits, since a parent waits for them to rewrite what it has referenced.
 	for interval := retryInterval; ; interval = min(2*interval, maxPurgePollInterval) {
 		clusterMap, err := c.refreshMap(ctx)
@@ -191,7 +191,8 @@ func (c *Client) purgeOnce(ctx context.Context, request protocol.PurgeRequest) (
 			result.PendingNodes, result.Receipt.ShardCount = slices.Compact(result.PendingNodes), len(isStarted)
 			return result, nil
 		}
-		if running, err = c.pollPurge(ctx, running, request.Encode(), &result); err != nil {
+		request.AcceptsBound = clusterMap.HasLevel(clustermap.Level3)
+		if running, err = c.pollPurge(ctx, running, request, versionBounds, &result); err != nil {
 			return PurgeResult{}, err
 		}
 		if len(running) > 0 {
@@ -201,12 +202,20 @@ func (c *Client) purgeOnce(ctx context.Context, request protocol.PurgeRequest) (
 }
 
 // pollPurge returns the shards that are still running, and adds the pending nodes of the others to result.
-func (c *Client) pollPurge(ctx context.Context, shards []clustermap.ShardID, body [][]byte, result *PurgeResult) (running []clustermap.ShardID, err error) {
+// It adds to versionBounds.
+func (c *Client) pollPurge(
+	ctx context.Context, shards []clustermap.ShardID, request protocol.PurgeRequest, versionBounds map[clustermap.ShardID]string, result *PurgeResult,
+) (running []clustermap.ShardID, err error) {
 	responses := make([]protocol.PurgeResponse, len(shards))
 	err = c.runRequests(len(shards), func(index int) error {
-		return c.callShard(ctx, shards[index], rpc.MethodPurge, body, &responses[index])
+		poll := request
+		poll.VersionBound = versionBounds[shards[index]]
+		return c.callShard(ctx, shards[index], rpc.MethodPurge, poll.Encode(), &responses[index])
 	})
 	for index, response := range responses {
+		if response.VersionBound != "" {
+			versionBounds[shards[index]] = response.VersionBound
+		}
 		if response.IsRunning {
 			running = append(running, shards[index])
 			continue

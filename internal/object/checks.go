@@ -20,6 +20,21 @@ func (c *Collector) FindMissingPieces(ctx context.Context, key tile.RoutingKey) 
 	return piece, err
 }
 
+// LacksPieces is FindMissingPieces for the object of upload, which may be retained.
+func (c *Collector) LacksPieces(ctx context.Context, upload Upload) (bool, error) {
+	isMissing, err := c.store.LacksPieces(ctx, upload)
+	if errors.Is(err, ErrPiecesUnavailable) {
+		return false, nil
+	}
+	return isMissing, err
+}
+
+// IsRetained is that of Store. It is false after an error.
+func (c *Collector) IsRetained(ctx context.Context, upload Upload) bool {
+	isRetained, err := c.store.IsRetained(ctx, upload)
+	return err == nil && isRetained
+}
+
 // IsObjectLost reports whether a large object lacks a piece permanently. It returns an error unless that is known, or
 // every piece is readable.
 func (c *Collector) IsObjectLost(bucket, key string) (bool, error) {

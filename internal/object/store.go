@@ -52,6 +52,11 @@ type Store interface {
 	// FindMissingPieces returns a key among the pieces of a large object if one is permanently missing, and an empty
 	// key if all are readable. Its error may match ErrPiecesUnavailable.
 	FindMissingPieces(ctx context.Context, key tile.RoutingKey) (tile.RoutingKey, error)
+	// IsRetained reports whether only a retained tile refers to upload.
+	IsRetained(ctx context.Context, upload Upload) (bool, error)
+	// LacksPieces reports whether a live or retained object refers to upload, of which a piece is permanently missing.
+	// Its error may match ErrPiecesUnavailable.
+	LacksPieces(ctx context.Context, upload Upload) (bool, error)
 	// IsTileLost reports whether a tile cannot be decoded, even after the nodes that are down have returned.
 	IsTileLost(ctx context.Context, bucket, key string) (bool, error)
 	// FindPendingOverwrite returns nil unless the key of upload has an overwrite that its shard's checkpoint lacks.

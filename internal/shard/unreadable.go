@@ -33,7 +33,11 @@ func (l *leader) listUnreadable(sender caller, query *unreadableQuery) (codec.En
 		return err
 	})
 	response := wire.AppendBytes(nil, cmp.Or(page.Next, sender.keys.End))
-	return rawResponse(codec.AppendRoutingKeys(codec.AppendRoutingKeys(response, page.Tiles), page.Objects)), err
+	response = codec.AppendRoutingKeys(codec.AppendRoutingKeys(response, page.Tiles), page.Objects)
+	if len(page.Retained)+len(page.RetainedObjects) > 0 { // They need feature level 3.
+		response = codec.AppendRoutingKeys(codec.AppendRoutingKeys(response, page.Retained), page.RetainedObjects)
+	}
+	return rawResponse(response), err
 }
 
 // ListUnreadable returns the unreadable tiles from start up to Next, which is empty after the last key of the cluster.
@@ -44,6 +48,9 @@ func ListUnreadable(shards *router.Router, current *clustermap.Map, start tile.R
 		return page, err
 	}
 	page = jobs.UnreadablePage{Next: tile.RoutingKey(reader.Text()), Tiles: codec.ReadRoutingKeys(reader), Objects: codec.ReadRoutingKeys(reader)}
+	if reader.Len() > 0 {
+		page.Retained, page.RetainedObjects = codec.ReadRoutingKeys(reader), codec.ReadRoutingKeys(reader)
+	}
 	return page, reader.Err()
 }
 

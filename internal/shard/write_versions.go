@@ -31,10 +31,9 @@ func (w *tileWriter) prepareWrite(write *state.WriteOperation, precondition *seq
 	if write.Versioning == nil {
 		write.Versioning = &state.Versioning{}
 	}
-	// The sequencer accepts a write only if its fence is above those of all earlier writes of its keys.
-	fence := precondition.Fence
-	write.Versioning.ID = tileindex.NewVersionID(w.term.State.GetRangeState().Depth, fence.Term, fence.Index)
 	pins.release = w.jobs.Details.PinKeys(precondition.Keys)
+	// The sequencer refuses the write if it has accepted another one of its keys since the sender's fence, which is earlier.
+	write.Versioning.ID = w.term.GetVersionID()
 	if w.checkInsert(write, precondition); write.IsInsert || !w.jobs.Details.HasIndexedTiles() {
 		return nil
 	}

@@ -20,7 +20,7 @@ func (c *Command) abortLostUploads(ctx context.Context, coordinator string, list
 		return nil
 	}
 	var lost []upload
-	err := c.visitTilesAndUploads(ctx, func(string, string) {}, func(open upload) { lost = append(lost, open) })
+	err := c.visitTilesAndUploads(ctx, func(string, string, bool) {}, func(open upload) { lost = append(lost, open) })
 	if err != nil || !c.areAllDisksInService(ctx) {
 		return err
 	}

@@ -36,6 +36,8 @@ const (
 type page struct {
 	Keys []tile.RoutingKey `json:"keys"`
 	Next tile.RoutingKey   `json:"next"`
+	// Retained is like Keys, for the tiles that only a restore reaches.
+	Retained []tile.RoutingKey `json:"retained,omitempty"`
 	// OpenUploads is the open uploads of the pieces in Keys that no object refers to.
 	OpenUploads []upload `json:"open_uploads,omitempty"`
 }
@@ -90,13 +92,41 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 	// The pieces of replaced content wait for a checkpoint, and their key may be readable.
 	unused := s.selectUploads(listed.Tiles, s.Objects.CollectIfUnused)
 	listed.Tiles = slices.DeleteFunc(listed.Tiles, func(key tile.RoutingKey) bool { return slices.Contains(unused, parseUpload(key)) })
+	retained := s.selectUploads(listed.Tiles, s.Objects.IsRetained)
+	listed.Tiles = slices.DeleteFunc(listed.Tiles, func(key tile.RoutingKey) bool {
+		isRetained := slices.Contains(retained, parseUpload(key))
+		if isRetained {
+			listed.Retained = append(listed.Retained, key)
+		}
+		return isRetained
+	})
+	incomplete, err := s.selectIncompleteObjects(listed.RetainedObjects)
+	if err != nil {
+		return response, err
+	}
 	pieces := make([]tile.RoutingKey, len(listed.Objects))
 	err = s.callInParallel(len(pieces), func(index int) (err error) {
 		pieces[index], err = s.Objects.FindMissingPieces(context.Background(), listed.Objects[index])
 		return err
 	})
 	pieces = slices.DeleteFunc(pieces, func(piece tile.RoutingKey) bool { return piece == "" })
-	return page{Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next, OpenUploads: s.selectUploads(listed.Tiles, s.Objects.IsOpenUpload)}, err
+	return page{
+		Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next, Retained: slices.Concat(listed.Retained, incomplete),
+		OpenUploads: s.selectUploads(listed.Tiles, s.Objects.IsOpenUpload),
+	}, err
+}
+
+// selectIncompleteObjects returns those of pieceKeys whose objects lack a piece.
+func (s *Service) selectIncompleteObjects(pieceKeys []tile.RoutingKey) ([]tile.RoutingKey, error) {
+	incomplete := make([]tile.RoutingKey, len(pieceKeys))
+	err := s.callInParallel(len(pieceKeys), func(index int) error {
+		isMissing, err := s.Objects.LacksPieces(context.Background(), object.Upload(parseUpload(pieceKeys[index])))
+		if isMissing {
+			incomplete[index] = pieceKeys[index]
+		}
+		return err
+	})
+	return slices.DeleteFunc(incomplete, func(key tile.RoutingKey) bool { return key == "" }), err
 }
 
 // listInScope is shard.ListUnreadable for an importer, or the administrator of a bucket or a prefix. Its Next reveals no
@@ -110,10 +140,16 @@ func (s *Service) listInScope(credential *clustermap.Credential, start tile.Rout
 		current := s.Agent.GetMap()
 		listed, err := shard.ListUnreadable(s.router, current, start, pageTimeout)
 		listed.Tiles, listed.Objects = slices.DeleteFunc(listed.Tiles, isOutside), slices.DeleteFunc(listed.Objects, isOutside)
+		listed.Retained, listed.RetainedObjects = slices.DeleteFunc(listed.Retained, isOutside), slices.DeleteFunc(listed.RetainedObjects, isOutside)
 		if err != nil || current.FindShard(listed.Next).Range.Start == listed.Next {
 			return listed, err
 		}
-		if keys := slices.Concat(listed.Tiles, listed.Objects); len(keys) > 0 {
+		keys := slices.Concat(listed.Tiles, listed.Objects, listed.Retained)
+		for _, pieceKey := range listed.RetainedObjects {
+			owner := parseUpload(pieceKey)
+			keys = append(keys, tile.NewRoutingKey(owner.Bucket, owner.Key))
+		}
+		if len(keys) > 0 {
 			listed.Next = slices.Max(keys) + "\x00"
 			return listed, nil
 		}
@@ -121,14 +157,18 @@ func (s *Service) listInScope(credential *clustermap.Credential, start tile.Rout
 	}
 }
 
-// VisitUnreadable visits, one at a time, the tiles whose staged content is lost or whose stripe lacks more chunks
+// VisitUnreadable visits, one at a time, the live tiles whose staged content is lost or whose stripe lacks more chunks
 // than its parity. A large object stands for its pieces. After an error, it has visited those of the other shards.
 func (c *Command) VisitUnreadable(ctx context.Context, visit func(bucket, key string)) error {
-	return c.visitTilesAndUploads(ctx, visit, func(upload) {})
+	return c.visitTilesAndUploads(ctx, func(bucket, key string, isRetained bool) {
+		if !isRetained {
+			visit(bucket, key)
+		}
+	}, func(upload) {})
 }
 
-// visitTilesAndUploads is VisitUnreadable, and also visits the open multipart uploads that have unreadable pieces.
-func (c *Command) visitTilesAndUploads(ctx context.Context, visitTile func(bucket, key string), visitUpload func(upload)) error {
+// visitTilesAndUploads is VisitUnreadable, and also visits retained tiles, and the open multipart uploads that have unreadable pieces.
+func (c *Command) visitTilesAndUploads(ctx context.Context, visitTile func(bucket, key string, isRetained bool), visitUpload func(upload)) error {
 	sender, shards, err := c.listShards(ctx)
 	if err != nil {
 		return err
@@ -144,14 +184,22 @@ func (c *Command) visitTilesAndUploads(ctx context.Context, visitTile func(bucke
 				parsed := parseUpload(key)
 				switch object := (upload{Bucket: parsed.Bucket, Key: parsed.Key}); {
 				case parsed.ID == "":
-					visitTile(parsed.Bucket, parsed.Key)
+					visitTile(parsed.Bucket, parsed.Key, false)
 				case isVisited[parsed]:
 				case slices.Contains(listed.OpenUploads, parsed):
 					isVisited[parsed] = true
 					visitUpload(parsed)
 				case !isVisited[object]:
 					isVisited[object] = true
-					visitTile(parsed.Bucket, parsed.Key)
+					visitTile(parsed.Bucket, parsed.Key, false)
+				}
+			}
+			for _, key := range listed.Retained {
+				if parsed := parseUpload(key); parsed.ID == "" {
+					visitTile(parsed.Bucket, parsed.Key, true)
+				} else if !isVisited[parsed] {
+					isVisited[parsed] = true
+					visitTile(parsed.Bucket, parsed.Key, true)
 				}
 			}
 		})
@@ -193,14 +241,17 @@ func (c *Command) PrintUnreadable(ctx context.Context, listsTiles bool) error {
 }
 
 func (c *Command) printUnreadable(ctx context.Context, listsTiles bool) (uploads []upload, _ error) {
-	type slide struct{ bucket, prefix string }
-	tileCounts := map[slide]int{}
+	liveCounts, retainedCounts := slideCounts{}, slideCounts{}
 	var writeErr error
 	var uploadLines []string
-	listErr := c.visitTilesAndUploads(ctx, func(bucket, key string) {
-		tileCounts[slide{bucket, tile.GetLocalityPrefix(key)}]++
+	listErr := c.visitTilesAndUploads(ctx, func(bucket, key string, isRetained bool) {
+		counts, suffix := liveCounts, ""
+		if isRetained {
+			counts, suffix = retainedCounts, "\tretained"
+		}
+		counts[slide{bucket, tile.GetLocalityPrefix(key)}]++
 		if listsTiles && writeErr == nil {
-			_, writeErr = fmt.Fprintf(c.Output, "%s\t%q\n", bucket, key)
+			_, writeErr = fmt.Fprintf(c.Output, "%s\t%q%s\n", bucket, key, suffix)
 		}
 	}, func(open upload) {
 		uploads, uploadLines = append(uploads, open), append(uploadLines, formatOpenUpload(open))
@@ -208,14 +259,9 @@ func (c *Command) printUnreadable(ctx context.Context, listsTiles bool) (uploads
 	table := tabwriter.NewWriter(c.Output, 0, 0, 2, ' ', 0)
 	switch {
 	case listsTiles:
-	case len(tileCounts) > 0:
-		fmt.Fprintln(table, "BUCKET\tSLIDE\tUNREADABLE TILES")
-		compareSlides := func(a, b slide) int {
-			return cmp.Or(strings.Compare(a.bucket, b.bucket), strings.Compare(a.prefix, b.prefix))
-		}
-		for _, listed := range slices.SortedFunc(maps.Keys(tileCounts), compareSlides) {
-			fmt.Fprintf(table, "%s\t%q\t%d\n", listed.bucket, listed.prefix, tileCounts[listed])
-		}
+	case len(liveCounts)+len(retainedCounts) > 0:
+		liveCounts.writeTable(table, "UNREADABLE TILES")
+		retainedCounts.writeTable(table, "UNREADABLE RETAINED TILES")
 	case listErr == nil && len(uploadLines) == 0:
 		fmt.Fprintln(table, "No tile is known to be unreadable.")
 	}
@@ -223,6 +269,24 @@ func (c *Command) printUnreadable(ctx context.Context, listsTiles bool) (uploads
 	slices.Sort(uploadLines)
 	_, uploadErr := io.WriteString(c.Output, strings.Join(uploadLines, ""))
 	return uploads, errors.Join(listErr, writeErr, flushErr, uploadErr)
+}
+
+type slide struct{ bucket, prefix string }
+
+// slideCounts has a number of tiles for each slide.
+type slideCounts map[slide]int
+
+// writeTable writes nothing if there is no slide.
+func (c slideCounts) writeTable(table *tabwriter.Writer, countTitle string) {
+	if len(c) > 0 {
+		fmt.Fprintln(table, "BUCKET\tSLIDE\t"+countTitle)
+	}
+	compareSlides := func(a, b slide) int {
+		return cmp.Or(strings.Compare(a.bucket, b.bucket), strings.Compare(a.prefix, b.prefix))
+	}
+	for _, listed := range slices.SortedFunc(maps.Keys(c), compareSlides) {
+		fmt.Fprintf(table, "%s\t%q\t%d\n", listed.bucket, listed.prefix, c[listed])
+	}
 }
 
 func formatOpenUpload(open upload) string {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
@@ -15,10 +14,6 @@ import (
 )
 
 const (
-	// A page of ListUnreadable ends at these numbers of index entries, of tiles that may be unreadable, and of large objects.
-	maxScannedCount   = 1 << 20
-	maxCandidateCount = 2048
-	maxObjectCount    = 256
 	// lostPayloadBatchCount bounds the payloads whose tiles are in memory at a time.
 	lostPayloadBatchCount = 256
 )
@@ -199,65 +194,4 @@ func (j *Set) MarkLostItems(items []protocol.Item) error {
 			item.Segment, item.Offset = chunkstore.SegmentID{}, protocol.UnavailableOffset
 		}
 	})
-}
-
-// UnreadablePage is the result for the first part of a range.
-type UnreadablePage struct {
-	Tiles []tile.RoutingKey
-	// Objects is the large objects, whose pieces another shard may have lost in a recovery.
-	Objects []tile.RoutingKey
-	// Next is the start of the rest, if there is one.
-	Next tile.RoutingKey
-}
-
-// ListUnreadable returns the unreadable tiles in the first part of keys.
-func (j *Set) ListUnreadable(clusterMap *clustermap.Map, keys tile.Range) (page UnreadablePage, err error) {
-	broken, err := j.findBrokenSegments(clusterMap)
-	if err != nil {
-		return page, err
-	}
-	checksStaged := j.term.Replica.GetStatus().MinPayloadCopies == 0
-	// A split gives lost tiles to shards that were never recovered.
-	hasRecovery := clustermap.GetGeneration(j.term.Number) > 0 ||
-		slices.ContainsFunc(clusterMap.Shards, func(shard clustermap.Shard) bool { return shard.Recovery.Generation > 0 })
-	if len(broken) == 0 && !checksStaged && !hasRecovery {
-		return page, nil
-	}
-	var staged []*liveTile
-	err = j.term.Index.Read(keys, func(index *tileindex.Reader) {
-		scannedCount := 0
-		for isValid := index.Seek(keys.Start); isValid; isValid = index.Next() {
-			key := index.GetKey()
-			if scannedCount == maxScannedCount || len(page.Tiles)+len(staged) == maxCandidateCount || len(page.Objects) == maxObjectCount {
-				page.Next = key
-				return
-			}
-			scannedCount++
-			if key.IsCatalog() {
-				continue
-			}
-			switch entry := index.GetEntry(); {
-			case entry.IsLost() && key.IsInAuditLog(): // Nobody can write it again, and a query shows it as a gap.
-			case entry.IsLost(), broken[entry.Location.Segment] != nil && broken[entry.Location.Segment].hasLost(&entry),
-				hasLostDetails(&entry, broken):
-				page.Tiles = append(page.Tiles, key)
-			case checksStaged && entry.Location.IsStaged():
-				staged = append(staged, newLiveTile(key, entry))
-			case hasRecovery && entry.Info.GetObjectSize() > entry.Info.Size:
-				if bucket, _ := key.Split(); !tile.IsInternalBucket(bucket) {
-					page.Objects = append(page.Objects, key)
-				}
-			}
-		}
-	})
-	for _, candidate := range staged {
-		if j.relocator.isStagedTileUnreadable(candidate) {
-			page.Tiles = append(page.Tiles, candidate.key)
-		} else if candidate.data == nil {
-			// The payload was released after the scan, perhaps because the tile is now marked as lost.
-			return page, protocol.NewError(protocol.StatusUnavailable, "the staged tiles of shard %d are changing", j.term.ID)
-		}
-		candidate.data = nil
-	}
-	return page, err
 }

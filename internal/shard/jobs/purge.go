@@ -57,6 +57,9 @@ type purgeProgress struct {
 
 // PollPurge starts a purge, or returns its progress. auditLog may be nil.
 func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRequest, auditLog AuditLog) (codec.Encodable, error) {
+	if bound, err := p.issueVersionBound(request); bound != "" || err != nil {
+		return &protocol.PurgeResponse{IsRunning: true, VersionBound: bound}, err
+	}
 	p.runner.lock()
 	defer p.runner.unlock()
 	now := p.term.Now()

@@ -16,12 +16,13 @@ func (p *Purger) visitPurgedVersions(
 	request *protocol.PurgeRequest, getHolds func() *clustermap.LegalHolds, remove func([]tile.RoutingKey) error,
 ) error {
 	target := newPurgeTarget(request.Bucket, request.Prefixes...)
-	selector := func(key tile.RoutingKey, _ *tileindex.Version) (bool, tile.RoutingKey) {
+	selector := func(versionKey tile.RoutingKey, _ *tileindex.Version) (bool, tile.RoutingKey) {
+		key, id := versionKey.SplitVersion()
 		if locality := key.GetLocality(); !target.mayStartWith(locality) {
 			return false, tile.GetPrefixEnd(locality)
 		}
 		_, name := key.Split()
-		return target.matches(key) && slices.ContainsFunc(request.Prefixes, func(prefix string) bool {
+		return id < request.VersionBound && target.matches(key) && slices.ContainsFunc(request.Prefixes, func(prefix string) bool {
 			return tile.Selection{Prefix: prefix, IsPartial: !request.IsWholeName}.Contains(name)
 		}), ""
 	}
@@ -36,6 +37,22 @@ func (p *Purger) visitPurgedVersions(
 			return err
 		}
 	}
+}
+
+// issueVersionBound returns the VersionBound that request must have before its purge starts, or "" if it can start.
+// Only a sender that still waits for the purge repeats the bound.
+func (p *Purger) issueVersionBound(request *protocol.PurgeRequest) (string, error) {
+	if request.VersionBound != "" || !p.HasVersions() {
+		return "", nil
+	}
+	p.term.Sequencer.AdvanceFence()
+	bounded := *request
+	if bounded.VersionBound = p.term.GetVersionID(); request.AcceptsBound {
+		return bounded.VersionBound, nil
+	}
+	return "", p.visitPurgedVersions(&bounded, p.term.Sequencer.GetLegalHolds, func([]tile.RoutingKey) error {
+		return protocol.NewError(protocol.StatusInvalid, "the purge selects retained tiles, which needs a later client than version 2.1")
+	})
 }
 
 func checkVersionsErasable(keys []tile.RoutingKey, holds *clustermap.LegalHolds) error {

@@ -84,7 +84,7 @@ func (x *versionExpirer) advanceSweep(sweep *versionSweep) (err error) {
 	removal := &state.RemoveVersionsOperation{Time: sweep.now.Now.UnixMilli()}
 	var next tile.RoutingKey
 	removal.Keys, next, err = selectVersions(x.term.Index, sweep.from, func(key tile.RoutingKey, version *tileindex.Version) (bool, tile.RoutingKey) {
-		bucket, _ := key.Split()
+		bucket, _ := key.GetTileKey().Split()
 		period := sweep.clusterMap.Buckets[bucket].Policy.UndeletePeriod
 		// Without a period even a version from the future goes, unless the sequencer has accepted it under a later policy.
 		isUnused := period == 0 && x.term.Sequencer.GetLegalHolds().GetPolicy(bucket).Version <= sweep.clusterMap.Version
@@ -116,7 +116,7 @@ func (j *Set) PauseVersionExpiry() (resume func(), err error) {
 	return func() { j.versions.lock.Release(1) }, nil
 }
 
-// versionSelector decides on a version of the tile key. Unless skipTo is empty, no tile below it has a selected one.
+// versionSelector decides on the version with key. Unless skipTo is empty, no tile below it has a selected one.
 type versionSelector func(key tile.RoutingKey, version *tileindex.Version) (isSelected bool, skipTo tile.RoutingKey)
 
 // selectVersions returns the keys for one state.RemoveVersionsOperation, of the tiles from start on. It selects only
@@ -133,7 +133,7 @@ func selectVersions(index tileindex.Index, start tile.RoutingKey, selector versi
 					next = key
 					return
 				}
-				if isSelected, skipTo := selector(key, &version.Version); !isSelected {
+				if isSelected, skipTo := selector(version.Key, &version.Version); !isSelected {
 					start, hasSkipped = max(skipTo, tile.GetKeyRange(key).End), true
 					break
 				}

@@ -166,6 +166,13 @@ func (t *Term) ReadClusterTime() (clock.Reading, error) {
 // GetInheritedTerm returns a number above those of all earlier leaders of this shard and its ancestors.
 func (t *Term) GetInheritedTerm() uint64 { return t.State.GetRangeState().Depth<<40 | t.Number }
 
+// GetVersionID returns the start of the IDs of the versions that a write leaves, if it is submitted after the call. The
+// result rises with each accepted write, each term and each split.
+func (t *Term) GetVersionID() string {
+	fence := t.Sequencer.GetFence()
+	return tileindex.NewVersionID(t.State.GetRangeState().Depth, fence.Term, fence.Index)
+}
+
 // RefreshMap fetches the current cluster map, unless leadership ends first.
 func (t *Term) RefreshMap() (*clustermap.Map, error) {
 	return RunWhileLeading(t, func() (*clustermap.Map, error) { return t.Maps.RefreshMap(context.Background()) })

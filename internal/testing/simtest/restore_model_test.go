@@ -54,7 +54,6 @@ type slideHistory struct {
 	// contentStarts has all written contents, which the purge of the main bucket does not erase.
 	contentStarts map[history.Value]contentStart
 	writtenBytes  int
-	isPurged      bool
 }
 
 // restoreWorkload changes and restores slides of a bucket with an undelete period.
@@ -187,7 +186,6 @@ func (h *slideHistory) deleteAll() {
 
 func (h *slideHistory) runStep(ctx context.Context) {
 	switch draw := h.random.IntN(100); {
-	case h.isPurged:
 	case draw < 25 && h.writtenBytes < maxHistoryBytes:
 		h.putTiles(ctx)
 	case draw < 31 && h.writtenBytes < maxHistoryBytes:
@@ -198,10 +196,10 @@ func (h *slideHistory) runStep(ctx context.Context) {
 		h.deleteKeys(ctx, h.drawKeys())
 	case draw < 55:
 		h.deletePrefix(ctx, h.name+choose(h.random, "_files/", "_files/1/", "/"))
-	case draw < 56 && h.name == "case-1":
-		// A delayed request of the purge may erase later versions, so the history ends.
-		h.isPurged, h.snapshots = true, nil
-		h.repeatCall(ctx, func(ctx context.Context) error {
+	case draw < 58 && h.name == "case-1":
+		// A canceled purge may still run. The delayed requests of a finished one must erase no later version.
+		h.snapshots = nil
+		h.repeatCall(background, func(ctx context.Context) error {
 			return getError(h.sender.client.PurgeName(ctx, undeleteBucket, h.name))
 		})
 		h.coverage["purged retained tiles"]++

@@ -81,13 +81,27 @@ type PurgeRequest struct {
 	Prefixes []string
 	// IsWholeName limits the redaction of the audit log to the names that a prefix selects as a tile.Scope.
 	IsWholeName bool
+	// AcceptsBound means that the sender repeats the shard's first PurgeResponse.VersionBound as VersionBound. It needs
+	// feature level 3.
+	AcceptsBound bool
+	// VersionBound is above the IDs of the versions that the purge erases. So a delayed request erases no later one.
+	VersionBound string
 }
+
+// The flags of a PurgeRequest.
+const purgeIsWholeName, purgeAcceptsBound = 1, 2
 
 // Encode returns the request's slices.
 func (r *PurgeRequest) Encode() [][]byte {
 	buffer := wire.AppendBytes(wire.AppendBytes(append([]byte(nil), r.ID[:]...), r.Bucket), r.Prefixes[0])
-	if r.IsWholeName || len(r.Prefixes) > 1 {
-		buffer = wire.AppendBool(buffer, r.IsWholeName)
+	var flags byte
+	if r.IsWholeName {
+		flags = purgeIsWholeName
+	}
+	if r.AcceptsBound {
+		buffer = wire.AppendBytes(append(buffer, flags|purgeAcceptsBound), r.VersionBound)
+	} else if flags != 0 || len(r.Prefixes) > 1 {
+		buffer = append(buffer, flags)
 	}
 	for _, prefix := range r.Prefixes[1:] {
 		buffer = wire.AppendBytes(buffer, prefix)
@@ -99,7 +113,13 @@ func (r *PurgeRequest) Encode() [][]byte {
 func (r *PurgeRequest) Decode(reader *wire.Reader) {
 	copy(r.ID[:], reader.Raw(len(r.ID)))
 	r.Bucket, r.Prefixes = reader.Text(), []string{reader.Text()}
-	r.IsWholeName = reader.Len() > 0 && reader.Bool()
+	if reader.Len() > 0 {
+		flags := reader.Byte()
+		r.IsWholeName, r.AcceptsBound = flags&purgeIsWholeName != 0, flags&purgeAcceptsBound != 0
+	}
+	if r.AcceptsBound {
+		r.VersionBound = reader.Text()
+	}
 	for reader.Len() > 0 && len(r.Prefixes) <= MaxPurgePrefixCount {
 		r.Prefixes = append(r.Prefixes, reader.Text())
 	}
@@ -129,6 +149,8 @@ type PurgeResponse struct {
 	PendingNodes []clustermap.NodeID
 	// PurgeCounts is trailing bytes, which the first release neither sends nor reads. They are left out if zero.
 	PurgeCounts
+	// VersionBound, unless empty, must be in the next request. The purge has not started.
+	VersionBound string
 	// IsFirstPoll marks the request that has started the purge. It is not sent.
 	IsFirstPoll bool
 }
@@ -139,8 +161,11 @@ func (r *PurgeResponse) Encode() [][]byte {
 	for _, node := range r.PendingNodes {
 		buffer = wire.AppendUvarint(buffer, node)
 	}
-	if r.PurgeCounts != (PurgeCounts{}) {
+	if r.PurgeCounts != (PurgeCounts{}) || r.VersionBound != "" {
 		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, r.SegmentCount), r.PayloadCount)
+	}
+	if r.VersionBound != "" {
+		buffer = wire.AppendBytes(buffer, r.VersionBound)
 	}
 	return [][]byte{buffer}
 }
@@ -153,6 +178,9 @@ func (r *PurgeResponse) Decode(reader *wire.Reader) {
 	}
 	if reader.Len() > 0 {
 		r.SegmentCount, r.PayloadCount = reader.Int(math.MaxInt32), reader.Int(math.MaxInt32)
+	}
+	if reader.Len() > 0 {
+		r.VersionBound = reader.Text()
 	}
 }
 

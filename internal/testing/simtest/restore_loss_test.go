@@ -1,0 +1,131 @@
+package simtest
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
+)
+
+// recordPurgeRequests purges the name, and returns its distinct requests.
+func (h *slideHistory) recordPurgeRequests() (bodies []string) {
+	h.dialWithVerbs("PURGER", clustermap.VerbAdmin, clustermap.VerbRead, clustermap.VerbList, clustermap.VerbDelete)
+	purger := h.dialWithStub("PURGER", func(method rpc.Method, body []byte) []byte {
+		if method == rpc.MethodPurge && !slices.Contains(bodies, string(body)) {
+			bodies = append(bodies, string(body))
+		}
+		return nil
+	})
+	h.Require(getError(purger.PurgeName(background, undeleteBucket, h.name)))
+	return bodies
+}
+
+func TestDelayedPurgeRequestErasesNoLaterRetainedTile(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		h.putSlide(20)
+		h.deleteAll()
+		bodies := h.recordPurgeRequests()
+		if count := h.GetStatus().RetainedTileCount; count != 0 {
+			h.Fatalf("%d tiles are retained after the purge, expected 0", count)
+		}
+		h.putSlide(20)
+		intact := h.getLastSnapshot()
+		h.deleteAll()
+		h.killAll()
+		startIfStopped(h.Machines...)
+		h.WaitUntilHealthy()
+		network, acceptedCount := h.Network.Attach(h.Main, "delayed:1", "PURGER"), 0
+		for _, body := range bodies {
+			for _, address := range h.GetAddresses() {
+				response, err := network.Call(background, address, rpc.MethodPurge, time.Second, []byte(body))
+				if h.Require(err); protocol.ReadHeader(wire.NewReader(response)).Status == protocol.StatusOK {
+					acceptedCount++
+				}
+			}
+		}
+		if acceptedCount < len(bodies) {
+			h.Fatalf("the leaders have accepted %d of %d delayed requests", acceptedCount, len(bodies))
+		}
+		h.Sleep(20 * time.Second)
+		h.requireRestore(intact, &client.RestoreCounts{RestoredCount: 21})
+	})
+}
+
+// A client of version 2.1 cannot return the bound of a purge.
+func TestPurgeWithoutABoundIsRefusedOnlyForRetainedTiles(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		h.putSlide(20)
+		h.deleteAll()
+		for prefix, isRefused := range map[string]bool{h.name: true, "other": false} {
+			shard := h.findNewestMap().FindShard(h.getSlideKey()).ID
+			request := protocol.PurgeRequest{Bucket: undeleteBucket, Prefixes: []string{prefix}}
+			_, err := h.Machines[0].Node.Shards.Router.Call(background, shard, rpc.MethodPurge, time.Second, request.Encode()...)
+			if err != nil != isRefused || isRefused && !strings.Contains(err.Error(), "later client") {
+				h.Fatalf("the purge of %q returned %v, with isRefused %v", prefix, err, isRefused)
+			}
+		}
+	})
+}
+
+func (h *slideHistory) getSlideKey() tile.RoutingKey {
+	return tile.NewRoutingKey(undeleteBucket, h.name+"_files/12/0_0")
+}
+
+// listLostKeys returns the sorted keys that a restore of the whole bucket as of asOf would report as lost.
+func listLostKeys(sender *client.Client, bucket string, asOf time.Time) (keys []string, err error) {
+	_, err = sender.PlanRestore(background, bucket, client.Selection{}, asOf, func(change client.RestoreChange) {
+		if change.Action == protocol.RestoreLost {
+			keys = append(keys, change.Key)
+		}
+	})
+	slices.Sort(keys)
+	return keys, err
+}
+
+func TestUnreadableListsRetainedTiles(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		settings := clustermap.Settings{SlideIndexDelay: time.Hour, RepairDelay: time.Second}
+		h.Require(getError(h.Administer(control.AdminRequest{Action: control.ChangeSettings, Settings: settings})))
+		h.putSlide(100)
+		intact := h.getLastSnapshot()
+		h.deleteAll()
+		h.Sleep(10 * time.Second)
+		for _, machine := range h.Machines[:3] {
+			machine.Kill()
+			machine.WipeCapacityDisks()
+		}
+		startIfStopped(h.Machines...)
+		h.Sleep(30 * time.Second)
+		lostKeys, err := listLostKeys(h.sender.client, undeleteBucket, intact.takenAt)
+		if h.Require(err); len(lostKeys) == 0 {
+			h.Fatalf("none of the keys %q is lost", slices.Sorted(maps.Keys(intact.tiles)))
+		}
+		scenario := &recoveryScenario{Cluster: h.Cluster}
+		var summary, tiles strings.Builder
+		h.Require(errors.Join(scenario.newCommand(&summary).PrintUnreadable(background, false), scenario.newCommand(&tiles).PrintUnreadable(background, true)))
+		if !strings.Contains(summary.String(), "UNREADABLE RETAINED TILES") || strings.Contains(summary.String(), "No tile") {
+			h.Fatalf("%d retained tiles are lost, but the output is:\n%s", len(lostKeys), &summary)
+		}
+		var expected []string
+		for _, key := range append(lostKeys, h.name+"/scan.tiff") {
+			expected = append(expected, fmt.Sprintf("%s\t%q\tretained\n", undeleteBucket, key))
+		}
+		slices.Sort(expected)
+		if listed := slices.Sorted(strings.Lines(tiles.String())); !slices.Equal(listed, slices.Compact(expected)) {
+			h.Fatalf("the listed tiles are %q, expected %q", listed, expected)
+		}
+		// An import must not copy a deleted tile again.
+		h.Require(scenario.newCommand(nil).VisitUnreadable(background, func(_, key string) { h.Fatalf("%q is listed as a live tile", key) }))
+	})
+}
