@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -91,9 +92,18 @@ func (r *restoreRun) restoreSlice(ctx context.Context, shard clustermap.ShardID,
 }
 
 // completeSlides follows the restore of all other keys, because the put of a marker completes its slide. It restores the
-// deferred markers. If no key was left out, it also repeats the markers of the other slides that have changed.
+// deferred markers, and repeats the markers of the other slides that have changed. A slide stays incomplete if one of its keys
+// was left out.
 func (r *restoreRun) completeSlides(ctx context.Context, bucket string, selection Selection) error {
-	putMarkers := func(markers []string) error {
+	isIncomplete, err := r.findIncompleteDirectories(ctx, bucket, selection)
+	if err != nil {
+		return err
+	}
+	putMarkers := func(markers []string, completesNoSlide bool) error {
+		markers = slices.DeleteFunc(slices.Clone(markers), func(marker string) bool {
+			return isIncomplete[strings.TrimSuffix(marker, tile.CompletionMarker)] != completesNoSlide
+		})
+		r.arguments.CompletesNoSlide = completesNoSlide
 		return r.client.runRequests(len(markers), func(index int) error {
 			keys := tile.GetKeyRange(tile.NewRoutingKey(bucket, markers[index]))
 			return r.client.visitSlice(ctx, newSelectionSlice(bucket, selection, keys), r.restoreSlice)
@@ -101,14 +111,32 @@ func (r *restoreRun) completeSlides(ctx context.Context, bucket string, selectio
 	}
 	r.arguments.DefersMarkers = false
 	deferred := slices.Sorted(slices.Values(r.deferredMarkers))
-	if err := putMarkers(deferred); err != nil || r.counts.DeniedCount+r.counts.LostCount > 0 {
-		return err
+	for _, completesNoSlide := range [...]bool{true, false} {
+		if err := putMarkers(deferred, completesNoSlide); err != nil {
+			return err
+		}
 	}
 	r.arguments.RepeatsMarker = true
 	return putMarkers(slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(r.changedSlideMarkers))), func(marker string) bool {
 		_, isDeferred := slices.BinarySearch(deferred, marker)
 		return isDeferred
-	}))
+	}), false)
+}
+
+// findIncompleteDirectories returns the directories, at any depth, of the denied and lost keys. They end with a slash.
+func (r *restoreRun) findIncompleteDirectories(ctx context.Context, bucket string, selection Selection) (isIncomplete map[string]bool, err error) {
+	if r.counts.DeniedCount+r.counts.LostCount == 0 || len(r.deferredMarkers)+len(r.changedSlideMarkers) == 0 {
+		return nil, nil
+	}
+	isIncomplete = map[string]bool{}
+	_, err = r.client.PlanRestore(ctx, bucket, selection, time.UnixMilli(r.arguments.AsOf), func(change RestoreChange) {
+		for index := range len(change.Key) {
+			if change.Key[index] == '/' && (change.Action == protocol.RestoreDenied || change.Action == protocol.RestoreLost) {
+				isIncomplete[change.Key[:index+1]] = true
+			}
+		}
+	})
+	return isIncomplete, err
 }
 
 // ListRetained returns the directories that have selected tiles which can be restored, in order. It needs the verb

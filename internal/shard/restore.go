@@ -188,7 +188,8 @@ func addChange(response *protocol.RestoreResponse, step *restoreStep, action pro
 
 // buildWrite returns the write of the plan, and the step of each mutation. It adds the other steps to response.
 func (p *restorePlan) buildWrite(request *protocol.RestoreRequest, response *protocol.RestoreResponse) (write *state.WriteOperation, steps []*restoreStep) {
-	write = &state.WriteOperation{ID: request.ID, Bucket: p.bucket, Versioning: &state.Versioning{CompletesNoSlide: p.hasOutdatedMarker}}
+	write = &state.WriteOperation{ID: request.ID, Bucket: p.bucket}
+	write.Versioning = &state.Versioning{CompletesNoSlide: p.hasOutdatedMarker || request.CompletesNoSlide}
 	for index, size := 0, 0; index < len(p.steps); index++ {
 		step := &p.steps[index]
 		if size >= restoreSliceBytes || len(response.DeferredMarkers)+len(response.ChangedSlideMarkers) >= maxDeferredMarkerCount {

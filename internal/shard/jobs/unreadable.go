@@ -45,18 +45,17 @@ func (j *Set) ListUnreadable(clusterMap *clustermap.Map, keys tile.Range) (page 
 	scan := unreadableScan{broken: broken, checksStaged: checksStaged, hasRecovery: hasRecovery}
 	err = j.term.Index.Read(keys, func(index *tileindex.Reader) { page.Next = scan.findCandidates(index, keys) })
 	for _, candidate := range scan.candidates {
-		if page.Next != "" && candidate.key >= page.Next {
-			continue
-		}
-		if candidate.source.IsStaged() && !j.relocator.isStagedTileUnreadable(candidate) {
+		switch {
+		case page.Next != "" && candidate.key >= page.Next:
+		case candidate.source.IsStaged() && !j.relocator.isStagedTileUnreadable(candidate):
 			if candidate.data == nil {
 				// The payload was released after the scan, perhaps because the tile is now marked as lost.
 				return page, protocol.NewError(protocol.StatusUnavailable, "the staged tiles of shard %d are changing", j.term.ID)
 			}
 			candidate.data = nil
-		} else if candidate.versionKey != "" {
+		case candidate.versionKey != "":
 			page.Retained = append(page.Retained, candidate.key)
-		} else {
+		default:
 			page.Tiles = append(page.Tiles, candidate.key)
 		}
 	}

@@ -129,3 +129,35 @@ func TestUnreadableListsRetainedTiles(t *testing.T) {
 		h.Require(scenario.newCommand(nil).VisitUnreadable(background, func(_, key string) { h.Fatalf("%q is listed as a live tile", key) }))
 	})
 }
+
+func TestRestoreCompletesNoSlideWithADeniedKey(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 150, func(h *slideHistory) {
+		owner, other := h.sender.client, h.newSlideHistory(h.sender, "case-2", h.period)
+		h.putSlide(400)
+		other.putSlide(20)
+		markers := []string{h.name + "_files/_SUCCESS", other.name + "_files/_SUCCESS"}
+		for _, marker := range markers {
+			h.Require(getError(owner.Put(background, undeleteBucket, client.Tile{Key: marker})))
+		}
+		h.Sleep(10 * time.Second)
+		asOf := h.Main.WallTime()
+		h.Sleep(time.Second)
+		h.Require(getError(owner.DeletePrefix(background, undeleteBucket, "", time.Time{})))
+		h.Require(findResultError(owner.PutBatch(background, undeleteBucket, h.newSlide(h.name+"_files", 1))))
+		hold := newLegalHold(h.name + "_files/12/0_0")
+		hold.IsPartial = true
+		h.Require(owner.SetLegalHolds(background, undeleteBucket, hold))
+		for _, deniedCount := range []int{1, 0} {
+			counts, err := owner.Restore(background, undeleteBucket, client.Selection{}, asOf)
+			h.Require(err)
+			records, current := h.verifySlideRecords(), h.findNewestMap()
+			first, second := records.findSlide(current, undeleteBucket, markers[0]), records.findSlide(current, undeleteBucket, markers[1])
+			if counts.DeniedCount != deniedCount || first.IsComplete() != (deniedCount == 0) || !second.IsComplete() {
+				h.Fatalf("the restore has the counts %+v, expected %d denied; the slides are %+v and %+v", counts, deniedCount, first, second)
+			}
+			if deniedCount > 0 {
+				h.Require(owner.ReleaseLegalHolds(background, undeleteBucket, hold))
+			}
+		}
+	})
+}

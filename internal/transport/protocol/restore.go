@@ -46,6 +46,8 @@ type RestoreArguments struct {
 	DefersMarkers bool `cbor:"4,keyasint,omitempty"`
 	// RepeatsMarker only puts the marker at Slice.Start again, if that has its past state.
 	RepeatsMarker bool `cbor:"5,keyasint,omitempty"`
+	// CompletesNoSlide restores the marker at Slice.Start without completing its slide.
+	CompletesNoSlide bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Encode returns the request's slices.
