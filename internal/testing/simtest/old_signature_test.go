@@ -75,15 +75,7 @@ func TestOldSignatureDoesNotUndoDeleteInSnapshot(t *testing.T) {
 		gateway, release, leader := r.Dial(r.Main, "writer:1"), r.abandonBehindProxy(true), r.findShard()[0]
 		r.Sleep(2 * time.Second)
 		r.Require(r.observer.deleteTiles(background, "slide/0"))
-		leader.Destroy()
-		leader.Start()
-		r.WaitUntilHealthy()
-		r.waitUntil(func() error {
-			if voters := r.findShard(); len(voters) == 0 || voters[0] != leader {
-				return errors.New("the emptied machine does not lead")
-			}
-			return nil
-		})
+		r.replaceLeader(leader)
 		r.requireRefusedPut(gateway, release(), "slide/0")
 	})
 }

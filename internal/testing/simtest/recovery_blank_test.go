@@ -2,11 +2,9 @@ package simtest
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"stripeseal/client"
-	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -70,16 +68,7 @@ func TestRecoveryWaitsForFourStoppedNodesBesideACutOffSurvivor(t *testing.T) {
 	options := singleShardOptions
 	options.NodeCount = 14
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
-		s.waitForCheckpoints()
-		s.Network.Partition(s.GetAddresses()[:1], s.GetAddresses()[1:])
-		s.Sleep(2 * failoverTime)
-		earlier := map[*simcluster.Machine]int{}
-		for _, machine := range s.Machines {
-			earlier[machine] = len(s.listChunkIDs(machine))
-		}
-		s.deleteTile("old-0/002")
-		s.Sleep(checkpoint.MaxDelay + checkpointTime)
-		holders := slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool { return len(s.listChunkIDs(machine)) <= earlier[machine] })
+		holders := s.deleteWithoutFirstMachine("old-0/002")
 		loseSSDs(s.Machines[1:5])
 		for _, machine := range holders {
 			machine.Kill()

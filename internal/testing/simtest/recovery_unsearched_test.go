@@ -21,6 +21,32 @@ func (s *recoveryScenario) findShardLeader() (leader *simcluster.Machine, others
 	return s.Machines[index], slices.Delete(slices.Clone(s.Machines), index, index+1)
 }
 
+// deleteWithoutFirstMachine cuts off the first machine, deletes key, and returns the machines with chunks of the next checkpoint.
+func (s *recoveryScenario) deleteWithoutFirstMachine(key string) []*simcluster.Machine {
+	s.waitForCheckpoints()
+	s.Network.Partition(s.GetAddresses()[:1], s.GetAddresses()[1:])
+	s.Sleep(2 * failoverTime)
+	earlier := map[*simcluster.Machine]int{}
+	for _, machine := range s.Machines {
+		earlier[machine] = len(s.listChunkIDs(machine))
+	}
+	s.deleteTile(key)
+	s.Sleep(checkpoint.MaxDelay + checkpointTime)
+	return slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool { return len(s.listChunkIDs(machine)) <= earlier[machine] })
+}
+
+// requireDeleteAfterReturn runs a recovery before and after it starts machines, and requires that key stays deleted.
+func (s *recoveryScenario) requireDeleteAfterReturn(machines []*simcluster.Machine, key string) {
+	s.T.Helper()
+	_, _ = s.recoverAsNode(true, simcluster.NodeSecret) // A refusal is right.
+	startIfStopped(machines...)
+	s.Sleep(failoverTime)
+	s.requireRecovery(true)
+	if _, err := s.client.Head(background, simcluster.Bucket, key); err == nil {
+		s.Fatalf("the checkpointed delete is undone")
+	}
+}
+
 // Two members are cut off before a delete, whose checkpoint is on the other three. Those stay off during the recovery.
 func TestRecoveryFindsTheCheckpointThatACutOffSurvivorLacks(t *testing.T) {
 	options := singleShardOptions
@@ -60,13 +86,7 @@ func TestRecoveryFindsTheNarrowCheckpointOfThreeCutOffNodes(t *testing.T) {
 			machine.Kill()
 		}
 		s.Network.Heal()
-		_, _ = s.recoverAsNode(true, simcluster.NodeSecret) // A refusal is right.
-		startIfStopped(s.Machines...)
-		s.Sleep(failoverTime)
-		s.requireRecovery(true)
-		if _, err := s.client.Head(background, simcluster.Bucket, "new/002"); err == nil {
-			s.Fatalf("the checkpointed delete is undone")
-		}
+		s.requireDeleteAfterReturn(s.Machines, "new/002")
 	})
 }
 
@@ -93,13 +113,7 @@ func TestRecoveryWaitsForStoppedNodesBesideRemovedDisks(t *testing.T) {
 		for _, machine := range holders[:2] {
 			machine.Kill()
 		}
-		_, _ = s.recoverAsNode(true, simcluster.NodeSecret) // A refusal is right.
-		startIfStopped(holders...)
-		s.Sleep(failoverTime)
-		s.requireRecovery(true)
-		if _, err := s.client.Head(background, simcluster.Bucket, "old-0/002"); err == nil {
-			s.Fatalf("the checkpointed delete is undone")
-		}
+		s.requireDeleteAfterReturn(holders, "old-0/002")
 	})
 }
 
@@ -108,16 +122,7 @@ func TestRecoveryWaitsForStoppedNodesBesideReplacedDisksAndACutOffSurvivor(t *te
 	options := singleShardOptions
 	options.NodeCount = 14
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
-		s.waitForCheckpoints()
-		s.Network.Partition(s.GetAddresses()[:1], s.GetAddresses()[1:])
-		s.Sleep(2 * failoverTime)
-		earlier := map[*simcluster.Machine]int{}
-		for _, machine := range s.Machines {
-			earlier[machine] = len(s.listChunkIDs(machine))
-		}
-		s.deleteTile("old-0/002")
-		s.Sleep(checkpoint.MaxDelay + checkpointTime)
-		holders := slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool { return len(s.listChunkIDs(machine)) <= earlier[machine] })
+		holders := s.deleteWithoutFirstMachine("old-0/002")
 		for _, machine := range s.Machines[1:] {
 			machine.Kill()
 		}
@@ -131,13 +136,7 @@ func TestRecoveryWaitsForStoppedNodesBesideReplacedDisksAndACutOffSurvivor(t *te
 			machine.Kill()
 		}
 		s.Network.Heal()
-		_, _ = s.recoverAsNode(true, simcluster.NodeSecret) // A refusal is right.
-		startIfStopped(holders...)
-		s.Sleep(failoverTime)
-		s.requireRecovery(true)
-		if _, err := s.client.Head(background, simcluster.Bucket, "old-0/002"); err == nil {
-			s.Fatalf("the checkpointed delete is undone")
-		}
+		s.requireDeleteAfterReturn(holders, "old-0/002")
 	})
 }
 

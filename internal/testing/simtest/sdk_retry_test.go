@@ -35,19 +35,21 @@ var historyEvents = map[string]func(r *trial){
 		startIfStopped(r.Machines...)
 		r.WaitUntilHealthy()
 	},
-	"snapshot": func(r *trial) {
-		leader := r.findShard()[0]
-		leader.Destroy()
-		leader.Start()
-		r.WaitUntilHealthy()
-		r.waitUntil(func() error {
-			if voters := r.findShard(); len(voters) == 0 || voters[0] != leader {
-				return errors.New("the emptied machine does not lead")
-			}
-			return nil
-		})
-	},
-	"splits": func(r *trial) { r.putUntilShardCount(4) },
+	"snapshot": func(r *trial) { r.replaceLeader(r.findShard()[0]) },
+	"splits":   func(r *trial) { r.putUntilShardCount(4) },
+}
+
+// replaceLeader empties leader, and waits until it leads again from a snapshot.
+func (r *trial) replaceLeader(leader *simcluster.Machine) {
+	leader.Destroy()
+	leader.Start()
+	r.WaitUntilHealthy()
+	r.waitUntil(func() error {
+		if voters := r.findShard(); len(voters) == 0 || voters[0] != leader {
+			return errors.New("the emptied machine does not lead")
+		}
+		return nil
+	})
 }
 
 func (r *trial) putUntilShardCount(count int) {
