@@ -136,15 +136,15 @@ func (c *confirmer) startRoundIfIdle() {
 		check.confirmed = check.table.self
 		if check.term == 0 || r.leadingTerm.Load() != check.term {
 			c.finishCheck(check, ErrNotLeader)
-		} else if !c.askBestFollowers(check) {
+		} else if !c.queryBestFollowers(check) {
 			c.finishCheck(check, ErrNoQuorum)
 		}
 	}
 	c.host.wakeTimersAt(started.nextTime)
 }
 
-// askBestFollowers asks live voters until they would make a quorum, and reports whether they do.
-func (c *confirmer) askBestFollowers(check *confirmation) bool {
+// queryBestFollowers queries live voters until they would make a quorum, and reports whether they do.
+func (c *confirmer) queryBestFollowers(check *confirmation) bool {
 	table, tick := check.table, c.host.tick.Load()
 	for rank := range peerRankCount {
 		for _, index := range table.followerOrder {
@@ -152,7 +152,7 @@ func (c *confirmer) askBestFollowers(check *confirmation) bool {
 			if !table.isLive(index) || p.getRank(p.isSendFailing.Load() || tick-p.lateConfirmTick.Load() < lateConfirmTicks) != rank {
 				continue
 			}
-			if check.askMember(index); table.hasQuorum(check.asked | table.self) {
+			if check.queryMember(index); table.hasQuorum(check.asked | table.self) {
 				return true
 			}
 		}
@@ -160,7 +160,7 @@ func (c *confirmer) askBestFollowers(check *confirmation) bool {
 	return false
 }
 
-func (c *confirmation) askMember(index int) {
+func (c *confirmation) queryMember(index int) {
 	if asked := &c.table.members[index]; !asked.isLearner() {
 		c.asked |= 1 << index
 		c.table.peers[index].enqueue(&message{
@@ -295,7 +295,7 @@ func (c *confirmer) retryCheck(check *confirmation, now time.Duration) {
 			if check.asked.contains(index) {
 				check.table.peers[index].lateConfirmTick.Store(c.host.tick.Load())
 			}
-			check.askMember(index)
+			check.queryMember(index)
 		}
 	}
 }

@@ -112,7 +112,7 @@ func (h *Host) eraseReleased(span kv.Span, pattern *kv.KeyPattern) error {
 	}
 	err := h.config.Store.Compact(span, pattern)
 	if errors.Is(err, device.ErrNoSpace) {
-		h.config.Logger.Warn("cannot purge the index, because the SSD has no room for its rewritten tables", "error", err)
+		h.config.Logger.Warn("cannot purge the index, because the SSD has no space for its rewritten tables", "error", err)
 		return err
 	}
 	return h.checkStorage(err)

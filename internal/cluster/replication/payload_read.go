@@ -141,7 +141,7 @@ func (g *rangeGather) run() {
 		// A call to a dead peer can outlast the timeout of its liveness.
 		asked = slices.DeleteFunc(asked, func(source *peer) bool { return !source.isLive.Load() })
 		for len(sources) > 0 && len(asked) < neededCount {
-			g.askPeer(sources[0], indexes)
+			g.queryPeer(sources[0], indexes)
 			asked = append(asked, sources[0])
 			sources = sources[1:]
 		}
@@ -171,7 +171,7 @@ func (g *rangeGather) listIncomplete() (indexes []int, neededCount int) {
 	return indexes, neededCount
 }
 
-func (g *rangeGather) askPeer(source *peer, indexes []int) {
+func (g *rangeGather) queryPeer(source *peer, indexes []int) {
 	reads := make([]payloadRead, len(indexes))
 	for position, index := range indexes {
 		reads[position] = g.reads[index]

@@ -137,7 +137,7 @@ func (r *Router) runLeaderWatch(shard clustermap.ShardID, watch *leaderWatch) {
 		askedNumber = lastNumber
 		for _, id := range clusterMap.GetShard(shard).Nodes {
 			if node := clusterMap.GetNode(id); node != nil {
-				r.scheduler.Go(func() { r.askReplica(shard, node.Address, watchedWrite{watch, lastNumber}) })
+				r.scheduler.Go(func() { r.queryReplica(shard, node.Address, watchedWrite{watch, lastNumber}) })
 			}
 		}
 	}
@@ -151,8 +151,8 @@ func (r *Router) hasResponsiveLeader(clusterMap *clustermap.Map, shard clusterma
 	return leader != nil && isConfirmed && r.WaitForPing(leader)
 }
 
-// askReplica records whether the writes through last precede the next term of the node at address.
-func (r *Router) askReplica(shard clustermap.ShardID, address string, last watchedWrite) {
+// queryReplica records whether the writes through last precede the next term of the node at address.
+func (r *Router) queryReplica(shard clustermap.ShardID, address string, last watchedWrite) {
 	response, err := r.transport.Call(context.Background(), address, rpc.MethodWrite, rpc.SilenceTimeout, prependShardID(shard, encodeFenceRequest(""))...)
 	if reader := wire.NewReader(response); err == nil && protocol.ReadHeader(reader).Status == protocol.StatusNotLeader && protocol.IsNoTermResponse(reader) {
 		last.watch.mutex.Lock()

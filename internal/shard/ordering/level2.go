@@ -32,17 +32,17 @@ func (o *Orderer) checkHistoryStart(write *Write) error {
 	return err
 }
 
-// askForLevel2History dates the writehistory.BeforeStart change at index by the last change of keys that a replica knows.
-func (n *Node) askForLevel2History(term *leadership.Term, keys []tile.RoutingKey, times *changeTimes, index int, since time.Duration) {
+// queryLevel2History dates the writehistory.BeforeStart change at index by the last change of keys that a replica knows.
+func (n *Node) queryLevel2History(term *leadership.Term, keys []tile.RoutingKey, times *changeTimes, index int, since time.Duration) {
 	history := term.State.GetHistory()
 	// The replica must have applied position, and have handed off the range from childStart, unless that is empty.
-	ask := func(shard clustermap.ShardID, position replication.LogPosition, childStart tile.RoutingKey) {
+	queryShard := func(shard clustermap.ShardID, position replication.LogPosition, childStart tile.RoutingKey) {
 		encode := func() []byte {
 			buffer := codec.AppendRoutingKeys(wire.AppendUvarint(nil, shard), keys)
 			buffer = wire.AppendUvarint(buffer, clock.GetMinAge(since, n.Scheduler.Now()))
 			return wire.AppendBytes(protocol.Fence(position).Append(buffer), childStart)
 		}
-		n.askReplicas(shard, rpc.MethodReadLevel2History, encode, func(reader *wire.Reader) bool {
+		n.queryReplicas(shard, rpc.MethodReadLevel2History, encode, func(reader *wire.Reader) bool {
 			startedBy := clock.Never
 			for reader.Len() > 0 {
 				age, _, _ := time.Duration(reader.Uvarint()), reader.Uvarint(), reader.Uvarint()
@@ -55,14 +55,14 @@ func (n *Node) askForLevel2History(term *leadership.Term, keys []tile.RoutingKey
 	if depth := term.State.GetRangeState().Depth; depth > 0 {
 		// The history names the parent only if it reaches back to the split.
 		if parent := history.FindShard(writehistory.NewPosition(depth-1, protocol.Fence{})); parent != term.ID {
-			ask(parent, replication.LogPosition{}, term.State.GetRange().Start)
+			queryShard(parent, replication.LogPosition{}, term.State.GetRange().Start)
 			return
 		}
 	}
 	term.State.RLock()
 	appliedIndex := term.State.GetTotals().AppliedIndex
 	term.State.RUnlock()
-	ask(term.ID, replication.LogPosition{Term: term.Number, Index: appliedIndex}, "")
+	queryShard(term.ID, replication.LogPosition{Term: term.Number, Index: appliedIndex}, "")
 }
 
 // serveLevel2History serves MethodReadLevel2History.

@@ -85,10 +85,10 @@ func (n *Node) findTimes(term *leadership.Term, keys []tile.RoutingKey, changes 
 		// A leader that was paused before it had sampled its peers cannot confirm its own receipt.
 		receivedBy, isFound := history.FindReceipt(change.Position)
 		if change.Position.Term != ownTerm || isFound && receivedBy-change.Age <= since {
-			n.askForTimes(history, times, index, since)
+			n.queryTimes(history, times, index, since)
 		}
 		if change.Certainty == writehistory.BeforeStart && times.startedBy[index] > since {
-			n.askForLevel2History(term, keys, times, index, since)
+			n.queryLevel2History(term, keys, times, index, since)
 		}
 		if times.startedBy[index] > since {
 			break
@@ -97,8 +97,8 @@ func (n *Node) findTimes(term *leadership.Term, keys []tile.RoutingKey, changes 
 	return times
 }
 
-// askForTimes sends one MethodReadHistory for the change at first, and for the following ones of the same shard.
-func (n *Node) askForTimes(history *writehistory.History, times *changeTimes, first int, since time.Duration) {
+// queryTimes sends one MethodReadHistory for the change at first, and for the following ones of the same shard.
+func (n *Node) queryTimes(history *writehistory.History, times *changeTimes, first int, since time.Duration) {
 	query := historyQuery{shard: history.FindShard(times.changes[first].Position)}
 	for _, change := range times.changes[first:] {
 		if change.Position.GetDepth() == times.changes[first].Position.GetDepth() {
@@ -106,7 +106,7 @@ func (n *Node) askForTimes(history *writehistory.History, times *changeTimes, fi
 		}
 	}
 	encode := func() []byte { return query.encode(clock.GetMinAge(since, n.Scheduler.Now())) }
-	n.askReplicas(query.shard, rpc.MethodReadHistory, encode, func(reader *wire.Reader) bool {
+	n.queryReplicas(query.shard, rpc.MethodReadHistory, encode, func(reader *wire.Reader) bool {
 		for offset := range query.changes {
 			times.adoptRemoteTime(first+offset, clock.ConvertAge(time.Duration(reader.Uvarint()), n.Scheduler.Now()), since)
 		}
@@ -114,16 +114,16 @@ func (n *Node) askForTimes(history *writehistory.History, times *changeTimes, fi
 	})
 }
 
-// askReplicas sends a query to each replica of shard, and again while that is behind, which its empty response shows.
+// queryReplicas sends a query to each replica of shard, and again while that is behind, which its empty response shows.
 // It passes the other responses to merge, one at a time, until merge returns true or historyTimeout has passed.
-func (n *Node) askReplicas(shard clustermap.ShardID, method rpc.Method, encode func() []byte, merge func(*wire.Reader) bool) {
+func (n *Node) queryReplicas(shard clustermap.ShardID, method rpc.Method, encode func() []byte, merge func(*wire.Reader) bool) {
 	clusterMap := n.Maps.GetMap()
 	if clusterMap.GetShard(shard) == nil {
 		return
 	}
 	var mutex sync.Mutex
 	var done sched.Event
-	askReplica := func(address string) (isBehind bool) {
+	queryReplica := func(address string) (isBehind bool) {
 		sentAt, peers := n.Scheduler.Now(), &n.unresponsivePeers
 		response, err := n.Transport.Call(context.Background(), address, method, peers.getTimeout(address, sentAt), encode())
 		peers.recordQuery(address, err, sentAt, n.Scheduler.Now())
@@ -137,7 +137,7 @@ func (n *Node) askReplicas(shard clustermap.ShardID, method rpc.Method, encode f
 	n.Scheduler.Go(func() {
 		nodes := clusterMap.GetShard(shard).Nodes
 		sched.RunParallel(n.Scheduler, len(nodes), func(index int) {
-			for node := clusterMap.GetNode(nodes[index]); node != nil && askReplica(node.Address); {
+			for node := clusterMap.GetNode(nodes[index]); node != nil && queryReplica(node.Address); {
 				if done.Wait(context.Background(), n.Scheduler, historyPollInterval) {
 					return
 				}

@@ -12,7 +12,7 @@ import (
 
 // One batch of deletes fills the SSD, as many do while an earlier release runs no compaction.
 func TestDeletesShrinkAnIndexOnASmallSSD(t *testing.T) {
-	knownbug.ExpectFailure(t, "the deletes have left no room for a compaction", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "the deletes have left no space for a compaction", func(t *testing.T) {
 		const ssdSize = 16 << 20
 		store, _ := openIndexOnSmallSSD(t, ssdSize, func() {})
 		random, keys := generateIndexKeys(ssdSize * 6 / 10)
@@ -25,7 +25,7 @@ func TestDeletesShrinkAnIndexOnASmallSSD(t *testing.T) {
 		requireSuccess(t, errors.Join(puts.Commit(), store.Flush(), deletes.Commit(), store.Flush()))
 		err := store.Compact(kv.Span{Start: []byte("k"), End: []byte("l")}, nil)
 		if errors.Is(err, device.ErrNoSpace) {
-			t.Fatal("the deletes have left no room for a compaction")
+			t.Fatal("the deletes have left no space for a compaction")
 		}
 		requireSuccess(t, err)
 	})

@@ -228,7 +228,7 @@ func (b *Bucket) sendAttempt(ctx context.Context, target *endpoint, method, path
 	}
 	payloadHash := fmt.Sprintf("%x", sha256.Sum256(body))
 	request.Header.Set("X-Amz-Content-Sha256", payloadHash)
-	askForLeader(request)
+	requestLeaderHint(request)
 	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
 	if err := signer.SignHTTP(ctx, b.credentials.Value, request, payloadHash, "s3", b.config.Region, time.Now()); err != nil {
 		return nil, err

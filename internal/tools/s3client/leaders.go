@@ -50,7 +50,7 @@ func (b *Bucket) findLeader(ctx context.Context) *endpoint {
 	return leader
 }
 
-func askForLeader(request *http.Request) {
+func requestLeaderHint(request *http.Request) {
 	if key, hasSlide := request.Context().Value(slideKey{}).(string); hasSlide {
 		request.Header.Set(locateHeader, url.PathEscape(key))
 	}

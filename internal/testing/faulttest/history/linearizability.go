@@ -162,15 +162,15 @@ func checkLinearizability(key string, accesses []access) *Violation {
 		return &Violation{Inconclusive, key, fmt.Sprintf("the search of %d operations exceeded %v", len(steps), searchTimeout)}
 	}
 
-	culprit := findFirstIllegalAccess(steps)
+	illegalAccess := findFirstIllegalAccess(steps)
 	rule := WrongCondition
-	if culprit.isRead() {
+	if illegalAccess.isRead() {
 		rule = StaleValue
-		if culprit.value == Absent {
+		if illegalAccess.value == Absent {
 			rule = FalseNotFound
 		}
 	}
-	return &Violation{rule, key, describeContext(culprit, accesses)}
+	return &Violation{rule, key, describeContext(illegalAccess, accesses)}
 }
 
 // findFirstIllegalAccess returns the earliest step that the longest partial linearization lacks.
@@ -195,14 +195,14 @@ func findFirstIllegalAccess(steps []porcupine.Operation) access {
 	return slices.MinFunc(remaining, func(a, b porcupine.Operation) int { return cmp.Compare(a.Return, b.Return) }).Input.(access)
 }
 
-// describeContext prints culprit, the put of its value, and the last operations called before it returned.
-func describeContext(culprit access, accesses []access) string {
-	earlier := slices.DeleteFunc(slices.Clone(accesses), func(other access) bool { return other.operation.Call > culprit.operation.Return })
+// describeContext prints illegalAccess, the put of its value, and the last operations called before it returned.
+func describeContext(illegalAccess access, accesses []access) string {
+	earlier := slices.DeleteFunc(slices.Clone(accesses), func(other access) bool { return other.operation.Call > illegalAccess.operation.Return })
 	slices.SortFunc(earlier, func(a, b access) int { return cmp.Compare(a.operation.Call, b.operation.Call) })
 	var text strings.Builder
-	fmt.Fprintf(&text, "no legal order has value %016x in %v", culprit.value, culprit.operation)
+	fmt.Fprintf(&text, "no legal order has value %016x in %v", illegalAccess.value, illegalAccess.operation)
 	for index, other := range earlier {
-		if index >= len(earlier)-contextCount || (other.operation.Kind == Put && other.value == culprit.value) {
+		if index >= len(earlier)-contextCount || (other.operation.Kind == Put && other.value == illegalAccess.value) {
 			fmt.Fprintf(&text, "\n    %016x %v", other.value, other.operation)
 		}
 	}
