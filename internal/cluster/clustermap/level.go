@@ -11,7 +11,7 @@ const (
 	Level1 Level = 1
 	// Level2 adds the formats that docs/internals/formats.md lists for it.
 	Level2 Level = 2
-	// Level3 adds the formats that docs/formats.md lists for it.
+	// Level3 adds the formats that docs/internals/formats.md lists for it.
 	Level3 Level = 3
 	// MinLevel is the lowest level at which this program runs. It raises stored data of a lower level when it starts.
 	MinLevel = Level2
