@@ -46,7 +46,11 @@ measure_r1() { DURATION_SECONDS=10 "$scripts/isolation.sh" "$TMPDIR" "$BASE_PORT
 measure_l1() { "$scripts/write-tail.sh" "$TMPDIR" "$BASE_PORT" | sed '1d;$d'; }
 measure_l6() { DURATION_SECONDS=8 "$scripts/peak-share.sh" "$TMPDIR" "$BASE_PORT" ${MULTIPLES:-3 4 5 6}; }
 measure_w5() { WARMUP=25s "$scripts/wear.sh" /var/tmp "$BASE_PORT" 45s "--nodes 24 --throttle --chunk-size 128KiB" "--s3 --peak-multiple 1 --scanners 200" | cut -d: -f2-; }
-measure_s1() { MODE=single "$repository/test/scale/many-nodes.sh" "$STRIPESEAL" 300 idle faults | grep -E "${S1_PATTERN:-serve|idle|total|stall|refused|wrong|CPU}" | tr -s ' '; }
+measure_s1() { MODE=single "$repository/test/scale/many-nodes.sh" "$STRIPESEAL" 300 idle faults | grep -E "${S1_PATTERN:-serve a|idle|total|stall|wrong|node CPU|worst|^ +(put|viewport|scan|delete) }" | tr -s ' '; }
+# run_python_rates ARGUMENT... uses the package of the current directory. PYTHON has boto3, tensorstore and PyTorch.
+run_python_rates() { PYTHONPATH=python/src "${PYTHON:-python3}" "$scripts/python_rates.py" "$@" --runs 1 | grep -v '^|--'; }
+measure_r2() { run_python_rates warm; }
+measure_r3() { run_python_rates shuffle; }
 
 for measurement; do
   started_at=$SECONDS
