@@ -58,13 +58,25 @@ func levelNodes(nodes []clustermap.Node) []clustermap.Node {
 	return leveled
 }
 
+// cachedGroups has the Groups of clusterMap. The jobs of every shard ask for them several times a second.
+type cachedGroups struct {
+	clusterMap *clustermap.Map
+	groups     *Groups
+}
+
 func (s *store) GetGroups() *Groups {
-	nodes, cached := levelNodes(s.getMap().Nodes), s.groups.Load()
-	if cached == nil || !slices.Equal(cached.nodes, nodes) {
-		cached = newGroups(nodes)
-		s.groups.Store(cached)
+	clusterMap, cached := s.getMap(), s.groups.Load()
+	if cached != nil && cached.clusterMap == clusterMap {
+		return cached.groups
 	}
-	return cached
+	nodes, updated := levelNodes(clusterMap.Nodes), &cachedGroups{clusterMap: clusterMap}
+	if cached != nil && slices.Equal(cached.groups.nodes, nodes) {
+		updated.groups = cached.groups
+	} else {
+		updated.groups = newGroups(nodes)
+	}
+	s.groups.Store(updated)
+	return updated.groups
 }
 
 // NewGroups is Store.GetGroups without a cache.

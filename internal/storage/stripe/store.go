@@ -48,7 +48,7 @@ type store struct {
 	writeMemory  *admission.Account
 	fullNodeLock *sched.Semaphore
 	pacer        pacer
-	groups       atomic.Pointer[Groups]
+	groups       atomic.Pointer[cachedGroups]
 	// missMemory and decodeMemory are indexed by chunkstore.Priority.
 	missMemory   [chunkstore.PriorityBackground]*sched.FairSemaphore
 	decodeMemory [chunkstore.PriorityBackground + 1]*sched.FairSemaphore
