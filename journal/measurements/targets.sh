@@ -13,9 +13,9 @@ remove_cluster() { "$STRIPESEAL" cluster down --dir "$cluster" >/dev/null; rm -r
 export_s3_settings() {
   eval "$(jq -r '"export AWS_ACCESS_KEY_ID=\(.access_key) AWS_SECRET_ACCESS_KEY=\(.secret_key) S3_ENDPOINTS=\([.nodes[].s3_endpoint | ltrimstr("http://")] | join(","))"' "$cluster/cluster.json")"
 }
-# run_s3load CONNECTION_COUNT PUT_DURATION GET_DURATION
+# run_s3load CONNECTION_COUNT PUT_DURATION GET_DURATION [FLAG...]
 run_s3load() {
-  "$s3load" -phases bucket,put,get -settle-duration 0s -seed $RANDOM -concurrency "$1" -put-duration "$2" -get-duration "$3" |
+  "$s3load" -phases bucket,put,get -settle-duration 0s -seed $RANDOM -concurrency "$1" -put-duration "$2" -get-duration "$3" "${@:4}" |
     jq -rs 'map("\(.phase) \(.operations_per_second | round)/s p99 \(.p99_ms) errors \(.errors)") | join(", ")'
 }
 measure_t1() { start_cluster; export_s3_settings; run_s3load 512 5s 4s; remove_cluster; }
@@ -37,9 +37,9 @@ measure_c1() {
   start_cluster --throttle --tls --cache-size 16MiB
   local data=(--dir "$cluster" --size 2GiB --seed $RANDOM --verify none)
   "$STRIPESEAL" bench get "${data[@]}" --cold --duration 10ms &>/dev/null
-  "$STRIPESEAL_BENCH" bench peak "${data[@]}" --preloaded --s3 --scanners 200 --peak-multiple 1 --ramp 2s --duration 15s --json 2>/dev/null |
+  "$STRIPESEAL_BENCH" bench peak "${data[@]}" --preloaded --s3 --scanners 200 --peak-multiple 1 ${RAMP---ramp 2s} --duration 15s --json 2>/dev/null |
     jq -r '.run as $run | $run.operations as $all | "\(.cluster.cpu_us_per_tile | round) us, put p50 \($all.put.p50_ms) p99 \($all.put.p99_ms)," +
-      " viewport p99 \($all.viewport.p99_ms | round), failed \($run.refused + $run.errors + $run.dropped) wrong \(.wrong_answer_count)"'
+      " viewport p99 \($all.viewport.p99_ms | round), reads \(.cluster.read_amplification * 100 | round / 100)x, failed \($run.refused + $run.errors + $run.dropped) wrong \(.wrong_answer_count)"'
   remove_cluster
 }
 measure_r1() { DURATION_SECONDS=10 "$scripts/isolation.sh" "$TMPDIR" "$BASE_PORT" "--samplers 2048 --bulk-scans 24"; }
@@ -51,6 +51,69 @@ measure_s1() { MODE=single "$repository/test/scale/many-nodes.sh" "$STRIPESEAL" 
 run_python_rates() { PYTHONPATH=python/src "${PYTHON:-python3}" "$scripts/python_rates.py" "$@" --runs 1 | grep -v '^|--'; }
 measure_r2() { run_python_rates warm; }
 measure_r3() { run_python_rates shuffle; }
+# run_bench ARGUMENT... prints the tiles a second.
+run_bench() { "$STRIPESEAL" bench "$@" --dir "$cluster" --json 2>/dev/null | jq -j '"\(.run.tiles_per_second | round) (failed \(.run.refused + .run.errors + .wrong_answer_count)) "'; }
+measure_native() {
+  start_cluster
+  run_bench put --mode batch --duration 3s
+  run_bench put --mode upload --duration 4s
+  run_bench get --mode batch --size 1GiB --duration 2s
+  remove_cluster
+}
+measure_peer_native() {
+  source <("$peers/start-seaweedfs.sh" "$cluster")
+  S3_ENDPOINTS=$SEAWEEDFS_LEADER run_s3load 512 4s 3s -protocol seaweedfs -assign-count 16
+  "$peers/stop.sh" "$cluster" KILL
+  rm -rf "$cluster"
+}
+measure_u1() { "$scripts/upload.sh" "$STRIPESEAL" "$TMPDIR" --throttle --capacity-size 2GiB 2>&1 | grep -i 'a second\|/s\|all_devices\|error' | cut -c1-120; }
+measure_u2() {
+  start_cluster --throttle --tls
+  "$STRIPESEAL" bench peak --dir "$cluster" --s3 --scanners 200 --peak-multiple 1 --size 512MiB --ramp 2s --duration 34s &>/dev/null &
+  PYTHONPATH=python/src "${PYTHON:-python3}" "$scripts/change_feed.py" "$cluster" 100 5 10 | tail -1
+  wait
+  remove_cluster
+}
+measure_second_site() { "$scripts/second_site.sh" "$STRIPESEAL" "$TMPDIR" --throttle --capacity-size 2GiB --journal-size 256MiB 2>/dev/null | sed 's/from a completion to the//'; }
+run_large_objects() {
+  "$s3load" -phases bucket -bucket large
+  "$scripts/large-objects.sh" "http://${S3_ENDPOINTS%%,*}" large | sed 's| MB/s||g; s/parts of //' | paste -sd';'
+}
+measure_large() { start_cluster; export_s3_settings; run_large_objects; remove_cluster; }
+# run_import copies the bucket "bench" of S3_ENDPOINTS, after filling it with SIZE.
+run_import() {
+  local -x STRIPESEAL_SOURCE_ACCESS_KEY=$AWS_ACCESS_KEY_ID STRIPESEAL_SOURCE_SECRET_KEY=$AWS_SECRET_ACCESS_KEY
+  local endpoints=http://${S3_ENDPOINTS//,/,http://}
+  STRIPESEAL_ACCESS_KEY=$AWS_ACCESS_KEY_ID STRIPESEAL_SECRET_KEY=$AWS_SECRET_ACCESS_KEY \
+    "$STRIPESEAL" bench verify --endpoint "$endpoints" --seed 1 --slide-tiles 10000 --size "$1" &>/dev/null
+  "$scripts/import.sh" "$endpoints" 1 --base-port $((BASE_PORT + 900)) 2>/dev/null | sed 's/capacity disks //; s/ a second//' | head -2 | paste -sd' '
+}
+measure_import() { start_cluster; export_s3_settings; run_import 1500MiB; remove_cluster; }
+measure_peer_tools() {
+  source <("$peers/start-seaweedfs.sh" "$cluster")
+  run_large_objects
+  run_import 230MiB
+  "$peers/stop.sh" "$cluster" KILL
+  rm -rf "$cluster"
+}
+measure_layouts() { "$scripts/layouts.sh" "$TMPDIR" "$BASE_PORT" "deepzoom uuid single-frame" 100000 "" | tr -s ' '; }
+# measure_w2_faults kills two random nodes for 5 s, every 15 s.
+measure_w2_faults() {
+  start_cluster --nodes 24 --shards 8 --chunk-size 128KiB --cache-size 32MiB --volatile-writes
+  "$STRIPESEAL" bench turnover --dir "$cluster" --json --mode batch --batch-tiles 256 --size 400MiB --slide-tiles 2000 --rate 7000 --pattern "${PATTERN:-uniform}" 2>/dev/null >"$cluster/report" &
+  local load_pid=$! fault_count=0 indexes index
+  while sleep 10 && kill -0 $load_pid 2>/dev/null; do
+    indexes=$(shuf -i 0-23 -n 2)
+    for index in $indexes; do kill -KILL "$(jq ".nodes[$index].pid" "$cluster/cluster.json")"; done
+    sleep 5
+    for index in $indexes; do "$STRIPESEAL" cluster start-node --dir "$cluster" "$index" >/dev/null; done
+    ((fault_count++))
+  done
+  sleep 3
+  jq -c '{refused: .run.refused, errors: .run.errors, wrong_answer_count}' "$cluster/report"
+  "$STRIPESEAL" status --dir "$cluster" --json | jq -c --argjson fault_count $fault_count '{$fault_count, capacity_amplification, capacity_bytes_written, logical_bytes_written, staged_bytes}'
+  remove_cluster
+}
 
 for measurement; do
   started_at=$SECONDS

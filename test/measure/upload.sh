@@ -23,7 +23,7 @@ query_cluster() { jq -r "$1" "$directory/cluster/cluster.json"; }
 haproxy -f "$directory/haproxy.cfg" &
 python3 "$(dirname "$0")/delay_proxy.py" 1000 1001 0.015 &
 credential=$("$stripeseal" credential create --dir "$directory/cluster" --verbs create --bucket slides)
-run_upload() { "$stripeseal" upload --endpoint https://127.0.0.1:1000 --tls-ca "$(query_cluster .ca_file)" "$directory/input" "$1"; }
+run_upload() { "$stripeseal" upload --endpoint https://127.0.0.1:1000 --tls-ca "$(query_cluster .ca_file)" --sparse "$directory/input" "$1"; }
 mkdir -p "$directory/input/S_files/17"
 STRIPESEAL_ACCESS_KEY=$(query_cluster .access_key) STRIPESEAL_SECRET_KEY=$(query_cluster .secret_key) run_upload slides
 STRIPESEAL_ACCESS_KEY=$(sed -n 's/.*ACCESS_KEY=//p' <<<"$credential")

@@ -62,7 +62,8 @@ func newFakeCluster(scheduler sched.Scheduler, nodeCount int, delay time.Duratio
 	return cluster
 }
 
-func (c *fakeCluster) GetMap() *clustermap.Map { return &c.clusterMap }
+// GetMap returns a copy, because a Map is immutable and tests change clusterMap.
+func (c *fakeCluster) GetMap() *clustermap.Map { return new(c.clusterMap) }
 
 func (c *fakeCluster) RefreshMap(context.Context) (*clustermap.Map, error) { return &c.clusterMap, nil }
 
