@@ -31,13 +31,15 @@ type Bucket struct {
 	// IsQuotaReached means that puts get ErrQuotaExceeded.
 	IsQuotaReached bool
 	Policy         DeletionPolicy
+	// HasWholeDirectories means that no shard splits inside a directory of the bucket, so that no boundary stores a name.
+	HasWholeDirectories bool
 }
 
 func newBucket(clusterMap *clustermap.Map, name string) Bucket {
 	bucket := clusterMap.Buckets[name]
 	return Bucket{
 		Name: name, CreatedAt: bucket.CreatedAt, Lifecycle: slices.Clone(bucket.Lifecycle), CORS: bucket.CORS,
-		Quota: bucket.Quota, IsQuotaReached: bucket.IsQuotaReached, Policy: bucket.Policy,
+		Quota: bucket.Quota, IsQuotaReached: bucket.IsQuotaReached, Policy: bucket.Policy, HasWholeDirectories: bucket.HasWholeDirectories,
 	}
 }
 

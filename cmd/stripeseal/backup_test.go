@@ -89,7 +89,7 @@ func TestFailoverKeepsCredentialsHoldsAndSettings(t *testing.T) {
 	requireNoError(t, errors.Join(
 		writer.putObject("held/1", "pixels"), writer.putObject("released/1", "pixels"), main.SetLegalHolds(ctx, "slides", held, released), backup.SetLegalHolds(ctx, "slides", own),
 		main.SetBucketCORS(ctx, "slides", cors), main.SetBucketLifecycle(ctx, "slides", rules),
-		main.SetBucketSettings(ctx, "slides", client.BucketSettings{UndeletePeriod: new(2 * time.Hour), QuotaTileCount: new(int64(100)), IsLocked: true}),
+		main.SetBucketSettings(ctx, "slides", client.BucketSettings{UndeletePeriod: new(2 * time.Hour), QuotaTileCount: new(int64(100)), IsLocked: true, HasWholeDirectories: new(true)}),
 		backup.SetBucketSettings(ctx, "slides", client.BucketSettings{UndeletePeriod: new(3 * time.Hour)}),
 	))
 
@@ -116,6 +116,10 @@ func TestFailoverKeepsCredentialsHoldsAndSettings(t *testing.T) {
 	if err != nil || bucket.CORS != cors || bucket.Policy.UndeletePeriod != 3*time.Hour || bucket.Policy.IsLocked || len(bucket.Lifecycle) > 0 || bucket.Quota.IsSet() || hasCopies(t, backup, "released/1") {
 		t.Fatalf("before the failover, the bucket is %+v and %v, expected only the CORS rules, its own period, and no released tile", bucket, err)
 	}
+	waitUntil(t, "the backup has whole directories", func() bool {
+		copied, err := backup.GetBucket(ctx, "slides")
+		return err == nil && copied.HasWholeDirectories
+	})
 	tileURL := backupCluster.Nodes[0].S3Endpoint + "/slides/held/1?" + token
 	waitForStatusCode(t, http.StatusForbidden, nil, tileURL)
 	if responses := getResponses(); strings.Contains(responses, scanner.SecretKey) || !strings.Contains(responses, "sealed_credentials") {

@@ -29,6 +29,8 @@ type bucketSetCommand struct {
 	QuotaBytes     *bytesize.Size `name:"quota" placeholder:"SIZE" help:"Refuse puts once the bucket has this many bytes, such as 10TiB. 0 removes the limit."`
 	QuotaTileCount *int64         `name:"quota-tiles" placeholder:"COUNT" help:"Refuse puts once the bucket has this many tiles. 0 removes the limit."`
 
+	HasWholeDirectories *bool `name:"whole-directories" negatable:"" help:"Never split a shard inside a directory, so that no shard boundary keeps a name after a purge. Each directory then has the rate of one shard."`
+
 	UndeletePeriod    *time.Duration `placeholder:"DURATION" help:"Keep deleted and overwritten tiles for this time, such as 168h, so that restore can bring them back. 0 frees them."`
 	Retention         *time.Duration `placeholder:"DURATION" help:"Forbid deleting and overwriting a tile before it has this age, such as 30d or 10y. 0 removes the retention."`
 	MetadataGraceTime *time.Duration `name:"metadata-grace" placeholder:"DURATION" help:"Time from the first write of Zarr's metadata in which the retention permits overwrites. A new retention has 1h."`
@@ -38,7 +40,7 @@ type bucketSetCommand struct {
 
 func (c *bucketSetCommand) Run(ctx context.Context) error {
 	settings := client.BucketSettings{QuotaBytes: (*int64)(c.QuotaBytes), QuotaTileCount: c.QuotaTileCount}
-	settings.UndeletePeriod = c.UndeletePeriod
+	settings.UndeletePeriod, settings.HasWholeDirectories = c.UndeletePeriod, c.HasWholeDirectories
 	settings.Retention, settings.MetadataGraceTime, settings.IsLocked = c.Retention, c.MetadataGraceTime, c.IsLocked
 	if settings == (client.BucketSettings{}) {
 		return errors.New("no setting is given; see stripeseal bucket set --help")
@@ -119,5 +121,8 @@ func (f *bucketFlags) printSettings(ctx context.Context, connection *client.Clie
 		fmt.Fprintf(table, "Metadata grace\t%s\n", formatPeriod(bucket.Policy.MetadataGraceTime))
 	}
 	fmt.Fprintf(table, "Locked\t%t\n", bucket.Policy.IsLocked)
+	if bucket.HasWholeDirectories {
+		fmt.Fprintln(table, "Whole directories\ttrue")
+	}
 	return table.Flush()
 }

@@ -86,3 +86,19 @@ func TestQuotaThroughS3(t *testing.T) {
 	requireNoError(t, completeUpload())
 	requireSubstring(t, requireSuccess(t, "audit", "--dir", directory, "--action", "set_bucket"), "quota_tile_count")
 }
+
+func TestWholeDirectoriesChangeOnlyWithTheirFlags(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	_, err := newS3Writer(t, cluster, cluster.AccessKey, cluster.SecretKey).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: slidesBucket})
+	requireNoError(t, err)
+	for _, step := range []struct {
+		flag       string
+		isExpected bool
+	}{{"--quota=1GiB", false}, {"--whole-directories", true}, {"--quota=2GiB", true}, {"--no-whole-directories", false}} {
+		output := requireSuccess(t, "bucket", "set", "--dir", cluster.Options.Directory, "--bucket", "slides", step.flag)
+		if strings.Contains(output, "Whole directories") != step.isExpected {
+			t.Errorf("the output after %s is %q, expected whole directories: %v", step.flag, output, step.isExpected)
+		}
+	}
+}

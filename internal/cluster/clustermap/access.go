@@ -20,6 +20,9 @@ type Bucket struct {
 	// IsQuotaReached makes leaders refuse puts. The control leader sets it from the measured usage.
 	IsQuotaReached bool   `json:"is_quota_reached,omitempty"`
 	Backup         Backup `json:"backup,omitzero"`
+	// HasWholeDirectories keeps the keys of the bucket out of new shard boundaries. Each directory and the catalog then get the
+	// rate and the space of one shard, so it is off by default. See journal/decisions/names-in-boundaries.md.
+	HasWholeDirectories bool `json:"has_whole_directories,omitempty"`
 	// Policy is the committed one. A leader enforces that of LegalHolds.GetPolicy, which is ordered with its writes.
 	Policy DeletionPolicy `json:"policy,omitzero"`
 }

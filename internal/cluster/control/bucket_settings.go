@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"time"
 
 	"stripeseal/internal/cluster/clock"
@@ -17,6 +18,7 @@ func planBucketSettings(current *state, name string, settings protocol.BucketSet
 	if err := changeQuota(&bucket, settings); err != nil {
 		return nil, err
 	}
+	bucket.HasWholeDirectories = *cmp.Or(settings.HasWholeDirectories, &bucket.HasWholeDirectories)
 	if !settings.HasPolicy() {
 		return planBucketRecords(current, map[string]*clustermap.Bucket{name: &bucket})
 	}

@@ -55,8 +55,8 @@ func planSplit(current *state, request *splitRequest) (*delta, error) {
 }
 
 // planReservation gives the children ascending IDs, and each the node that is the home of the fewest
-// shards. The change is empty if the parent has pending children, or has split since its leader
-// chose ranges.
+// shards. The change is empty if the parent has pending children, if it has split since its leader
+// chose ranges, or if a bucket's setting has since forbidden one of them.
 func planReservation(current *state, parent shardRecord, ranges []tile.Range) (*delta, error) {
 	changes := current.newDelta()
 	homeCounts := make([]int, len(current.Nodes)+1)
@@ -67,7 +67,7 @@ func planReservation(current *state, parent shardRecord, ranges []tile.Range) (*
 	}
 	rest := parent.Range
 	for _, keys := range slices.Backward(ranges) {
-		if parent.Parent != 0 || keys.End != rest.End || keys.Start <= rest.Start || !rest.Contains(keys.Start) {
+		if parent.Parent != 0 || keys.End != rest.End || keys.Start <= rest.Start || !rest.Contains(keys.Start) || !current.PermitsBoundary(keys.Start) {
 			return changes, nil
 		}
 		rest.End = keys.Start

@@ -69,6 +69,8 @@ type Splitter struct {
 	pacer   splitPacer
 	// refreshedMapVersion is that of the map which confirmRange has fetched, or 0.
 	refreshedMapVersion atomic.Uint64
+	// forbiddenStart is empty, or a key in the shard's only hash at which it may not split. Only the running task sets it.
+	forbiddenStart tile.RoutingKey
 }
 
 // noteChanges records the records that applied entries have named. The caller holds the runner's lock.
@@ -126,6 +128,8 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	case len(s.listChildren(clusterMap)) > 0:
 		// The split has ended, but a forced recovery of the control group may have lost the publication.
 		work = func() error { return s.node.splits.PublishShards(s.listChildren(clusterMap)[0].ID) }
+	case !clusterMap.PermitsBoundary(s.forbiddenStart):
+		return // Another search would read half of the index in vain.
 	case s.sealer.isBacklogBlocked:
 		return // The journals may have no space for a copy of the staged tiles.
 	case (len(hotKeys) > 0 || isOversize) && !s.capacity.admitsSeals():
@@ -176,6 +180,11 @@ func (s *Splitter) reserveChildren(starts ...tile.RoutingKey) error {
 	}
 	keys := s.state.GetRange()
 	if starts[0] <= keys.Start || !keys.Contains(starts[len(starts)-1]) {
+		return nil
+	}
+	requestedStart := starts[0]
+	if starts = replaceForbiddenStarts(s.term.Maps.GetMap(), keys, starts); len(starts) == 0 {
+		s.forbiddenStart = requestedStart
 		return nil
 	}
 	ranges := make([]tile.Range, len(starts))

@@ -192,7 +192,10 @@ func (f *follower) copySettings(ctx context.Context, source clustermap.Bucket) e
 			settings.MetadataGraceTime = &source.Policy.MetadataGraceTime
 		}
 	}
-	if !settings.HasPolicy() {
+	if source.HasWholeDirectories && !own.HasWholeDirectories {
+		settings.HasWholeDirectories = &source.HasWholeDirectories
+	}
+	if settings == (client.BucketSettings{}) {
 		return nil
 	}
 	return f.store.SetBucketSettings(ctx, own.Name, settings)

@@ -44,6 +44,8 @@ type BucketSettings struct {
 	// QuotaBytes and QuotaTileCount are the fields of clustermap.Quota.
 	QuotaBytes     *int64 `json:"quota_bytes,omitempty"`
 	QuotaTileCount *int64 `json:"quota_tile_count,omitempty"`
+	// HasWholeDirectories is that of clustermap.Bucket.
+	HasWholeDirectories *bool `json:"has_whole_directories,omitempty"`
 	// The other fields are those of clustermap.DeletionPolicy. A duration of 0 is none.
 	UndeletePeriod    *time.Duration `json:"undelete_period,omitempty"`
 	Retention         *time.Duration `json:"retention,omitempty"`
