@@ -18,6 +18,9 @@ On `db645681`, 182 of 195 cases pass as written, including clients/, the four me
 | flaky/empty_child_replica_loses_tiles | Set-up, probably load | All 900 tiles were read after the recovery. In a later pass, 4 GETs exceeded the case's timeout of 1 s. | It passes in a second run. |
 | abandoned_write | Race in the case | The gateway sent data after `SIGSTOP`. A copy counted up to 9 threads that had not stopped yet, in 2 of 8 pauses. | It passes in a second run, and a copy that waits for the stop passes 4 of 4. |
 
+The five history/known_* scripts are limits, and are not counted above. Two pass. Two show their documented limits: a child process that hides a closed connection, and 503 for an overtaken write.
+known_01 times out, probably because the gateway delays its 503 by the signer's skew of 60 s, as documented.
+
 ## Installation
 
 | Source | What ran, outside the checkout | Result |
