@@ -7,6 +7,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/transport/protocol"
 )
@@ -17,7 +18,7 @@ func (w *tileWriter) deletePrefix(sender caller, request *protocol.DeletePrefixR
 	response, err := w.deleteNextSlice(sender, request, precondition)
 	if err == nil {
 		w.term.Sequencer.Reservations.Release(precondition)
-		w.paceDeletes(min(response.DeletedCount, len(precondition.Keys)+blockDeleteCost*len(precondition.DeletedBlocks)))
+		w.paceDeletes(min(response.DeletedCount, len(precondition.Keys)+jobs.BlockDeleteCost*len(precondition.DeletedBlocks)))
 		return response, nil
 	}
 	result, err := w.term.Sequencer.Refuse(precondition, err)
@@ -77,13 +78,16 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	var pins writePins
 	defer pins.releaseKeys()
 	err = w.term.ReadInRange(sender.keys, func() (err error) {
-		if cursor, err = w.collectSlide(sender, request, &slice, &pins); err == nil && len(slice.blocks) == 0 {
+		if cursor, err = w.collectSlide(sender, request, precondition, &slice, &pins); err == nil && len(slice.blocks) == 0 {
 			cursor, err = w.collectDeletes(sender, scan, &slice, slice.isFull)
 		}
 		return err
 	})
 	if len(slice.blocks) > 0 {
 		w.term.Logger.Debug("deleting blocks of a slide index", "shard", w.term.ID, "count", len(slice.blocks))
+		if keepsVersions(slice.holds, request.Bucket) {
+			w.term.Logger.Debug("retaining blocks", "shard", w.term.ID)
+		}
 	} else if err == nil {
 		err = w.dateIndexedTiles(sender, &slice, &pins)
 	}

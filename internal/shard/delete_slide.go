@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/transport/protocol"
 )
@@ -15,8 +16,8 @@ import (
 const (
 	// deleteSliceBlockCount bounds the blocks that one request removes: half a million tiles.
 	deleteSliceBlockCount = 256
-	// blockDeleteCost is the deletes of single tiles that take as long to apply as that of a block.
-	blockDeleteCost = 16
+	// maxBlockRefusalCount bounds how often a delete is refused so that it can retain whole blocks under a later fence.
+	maxBlockRefusalCount = 3
 )
 
 // selectsWholeSlide reports whether request deletes every tile of its locality that this shard has from its cursor on.
@@ -41,14 +42,18 @@ func (w *tileWriter) selectsWholeSlide(
 // collectSlide fills slice with blocks, and with the entries around them. It leaves slice empty if the delete must name
 // each key. Otherwise the blocks stay as they are while it has pins.
 func (w *tileWriter) collectSlide(
-	sender caller, request *protocol.DeletePrefixRequest, slice *deleteSlice, pins *writePins,
+	sender caller, request *protocol.DeletePrefixRequest, precondition *sequencer.WritePrecondition, slice *deleteSlice, pins *writePins,
 ) (cursor protocol.Cursor, err error) {
 	locality := tile.NewPositionKey(request.Bucket, request.LocalityPrefix, request.LocalityPrefix)
-	if keepsVersions(slice.holds, request.Bucket) || !w.selectsWholeSlide(sender, request, slice, locality) {
+	if !w.selectsWholeSlide(sender, request, slice, locality) {
 		return cursor, nil
 	}
 	whole := tileindex.GetLocalityRange(locality)
-	release := w.jobs.Details.TryLockRanges(whole)
+	tryLock, isRetaining := w.jobs.Details.TryLockRanges, keepsVersions(slice.holds, request.Bucket)
+	if isRetaining {
+		tryLock = w.jobs.Details.TryLockForBlockMove
+	}
+	release := tryLock(whole)
 	if release == nil {
 		return cursor, nil
 	}
@@ -56,7 +61,9 @@ func (w *tileWriter) collectSlide(
 	collected := *slice
 	// The request's fence does not protect the later writes of keys that it does not name.
 	if keys.Start < keys.End && !w.jobs.SlideIndexer.MayHaveIndexedAfter(request.Fence) {
-		err = w.term.Index.Read(keys, func(index *tileindex.Reader) { keys.End = collected.addBlocks(index, keys) })
+		err = w.term.Index.Read(keys, func(index *tileindex.Reader) { keys.End = collected.addBlocks(index, keys, isRetaining) })
+	} else if keys.Start < keys.End && isRetaining && w.term.Sequencer.CountRefusals(precondition) < maxBlockRefusalCount {
+		err = sequencer.ErrStaleFence
 	}
 	if err != nil || len(collected.blocks) == 0 {
 		release()
@@ -70,7 +77,7 @@ func (w *tileWriter) collectSlide(
 }
 
 // addBlocks adds all tiles of keys up to the returned key.
-func (s *deleteSlice) addBlocks(index *tileindex.Reader, keys tile.Range) (end tile.RoutingKey) {
+func (s *deleteSlice) addBlocks(index *tileindex.Reader, keys tile.Range, isRetaining bool) (end tile.RoutingKey) {
 	index.IgnoreIndexedTiles()
 	for isValid := index.Seek(keys.Start); isValid; isValid = index.Next() {
 		key := index.GetKey()
@@ -86,7 +93,7 @@ func (s *deleteSlice) addBlocks(index *tileindex.Reader, keys tile.Range) (end t
 		hasEarlierTiles := loaded == nil ||
 			block.FirstKey < keys.Start && loaded.SumTiles(tile.Range{End: keys.Start}).TileCount > 0
 		if hasEarlierTiles || len(s.blocks) == deleteSliceBlockCount || block.LastKey >= keys.End ||
-			s.modifiedBefore != 0 && block.NewestAt >= s.modifiedBefore {
+			s.modifiedBefore != 0 && block.NewestAt >= s.modifiedBefore || isRetaining && !index.CanRetainBlock(block) {
 			keys.End = min(keys.End, block.FirstKey)
 			break
 		}

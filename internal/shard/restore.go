@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/shard/codec"
@@ -20,11 +21,11 @@ import (
 // So it is fenced, deduplicated, protected and reported like any other, and leaves versions itself.
 
 const (
-	// restoreSliceCount bounds the keys of one request. From maxRestoreRefusalCount refusals on it takes only one,
-	// which it can reserve against other writes.
-	restoreSliceCount, maxRestoreRefusalCount = 2048, 4
-	// restoreSliceBytes bounds the keys and attributes of one request.
-	restoreSliceBytes = 256 << 10
+	// restoreSliceCount bounds the keys of one request, and exceeds the tiles of a block. From maxRestoreRefusalCount
+	// refusals on a request takes only one key, which it can reserve against other writes.
+	restoreSliceCount, maxRestoreRefusalCount = tileindex.DefaultBlockTileCount * 5 / 4, 4
+	// restoreSliceBytes bounds the keys and attributes of one request. To finish a retained block, it may reach maxRestoreSliceBytes.
+	restoreSliceBytes, maxRestoreSliceBytes = 256 << 10, 1 << 20
 )
 
 // restorer serves the restores of one term.
@@ -190,9 +191,14 @@ func addChange(response *protocol.RestoreResponse, step *restoreStep, action pro
 func (p *restorePlan) buildWrite(request *protocol.RestoreRequest, response *protocol.RestoreResponse) (write *state.WriteOperation, steps []*restoreStep) {
 	write = &state.WriteOperation{ID: request.ID, Bucket: p.bucket}
 	write.Versioning = &state.Versioning{CompletesNoSlide: p.hasOutdatedMarker || request.CompletesNoSlide}
+	var blockEnd tile.RoutingKey
 	for index, size := 0, 0; index < len(p.steps); index++ {
 		step := &p.steps[index]
-		if size >= restoreSliceBytes || len(response.DeferredMarkers)+len(response.ChangedSlideMarkers) >= maxDeferredMarkerCount {
+		isFull := size >= restoreSliceBytes && step.live.Key > blockEnd || size >= maxRestoreSliceBytes
+		if step.block != nil {
+			blockEnd = step.block.LastKey
+		}
+		if isFull || len(response.DeferredMarkers)+len(response.ChangedSlideMarkers) >= maxDeferredMarkerCount {
 			p.limitEnd(step.live.Key)
 			break
 		}
@@ -220,6 +226,7 @@ func (p *restorePlan) buildWrite(request *protocol.RestoreRequest, response *pro
 		write.Mutations, write.Versioning.Holders = append(write.Mutations, mutation), append(write.Versioning.Holders, holder)
 		steps, size = append(steps, step), size+len(key)+len(mutation.Info.Attributes)
 	}
+	write.Versioning.RestoredBlocks = listWholeBlocks(steps)
 	return write, steps
 }
 

@@ -70,9 +70,8 @@ func (p *restorePlan) checkMarker(index tileindex.Index) error {
 		for version := range reader.VisitVersions(tileindex.GetLocalityRange(slide)) {
 			if visitCount++; visitCount > maxMarkerVisitCount {
 				break
-			} else if version.Version.ChangedAt <= p.asOf {
-				changedAt = max(changedAt, version.Version.ChangedAt)
 			}
+			changedAt = max(changedAt, version.Version.GetLastChangeAt(p.asOf))
 		}
 		p.hasOutdatedMarker, visitCount = changedAt > putAt, 0
 		for isValid := reader.Seek(slide); isValid && !p.hasOutdatedMarker && visitCount < maxMarkerVisitCount; isValid = reader.Next() {

@@ -119,6 +119,8 @@ type restorePlan struct {
 type restoreStep struct {
 	live tileindex.Record
 	past tileindex.PastState
+	// block, unless nil, is the retained block that has the past state as the last version of an absent key.
+	block *tileindex.Block
 	// slideMarker is set in the first step of a slide whose completion may need another put of that key.
 	slideMarker string
 }
@@ -158,6 +160,7 @@ func (p *restorePlan) listCandidates(index tileindex.Index) (candidates []tile.R
 	if candidates = slices.Compact(candidates); len(candidates) > p.maxKeyCount {
 		p.limitEnd(candidates[p.maxKeyCount])
 	}
+	err = cmp.Or(err, p.alignToBlocks(index))
 	return slices.DeleteFunc(candidates, func(key tile.RoutingKey) bool { return !p.keys.Contains(key) }), err
 }
 
@@ -174,12 +177,26 @@ func (w restorer) planRestore(sender caller, plan *restorePlan) error {
 	if err != nil {
 		return err
 	}
+	pasts := make([]tileindex.PastRecords, len(records))
+	plan.steps = make([]restoreStep, len(records))
 	err = w.term.Index.Read(plan.keys, func(reader *tileindex.Reader) {
 		for index := range records {
-			plan.steps = append(plan.steps, restoreStep{live: records[index], past: reader.ResolveState(&records[index], plan.asOf)})
+			past := reader.FindPastRecords(&records[index], plan.asOf)
+			if pasts[index], plan.steps[index].live = past, records[index]; !records[index].Exists && past.First == past.Holder && past.IsHolderLast {
+				plan.steps[index].block = past.Holder.Entry.GetBlock()
+			}
 		}
 	})
-	return cmp.Or(err, w.markLostStates(plan.steps))
+	if err == nil {
+		err = w.completeHolders(sender, pasts)
+	}
+	if err != nil {
+		return err
+	}
+	for index := range pasts {
+		plan.steps[index].past = pasts[index].ResolveState()
+	}
+	return w.markLostStates(plan.steps)
 }
 
 // markLostStates sets IsLost for the contents that their stripes can no longer decode. While a node is away, its chunks may

@@ -62,7 +62,7 @@ func (q *recomputeQuery) Decode(reader *wire.Reader) { q.keys = codec.ReadRoutin
 
 // recomputeDetails serves rpc.MethodRecomputeDetails.
 func (l *leader) recomputeDetails(sender caller, query *recomputeQuery) (codec.Encodable, error) {
-	isOutside := func(key tile.RoutingKey) bool { return !sender.keys.Contains(key) }
+	isOutside := func(key tile.RoutingKey) bool { return !sender.keys.Contains(key.GetTileKey()) }
 	if slices.ContainsFunc(query.keys, isOutside) || l.term.State.IsImporting() {
 		return nil, codec.ErrWrongShard
 	}
@@ -77,7 +77,7 @@ func (l *leader) recomputeDetails(sender caller, query *recomputeQuery) (codec.E
 
 // RecomputeDetails calls details.Source.Recompute at the leader of keys, which are in one shard. The caller must be a node.
 func RecomputeDetails(shards *router.Router, current *clustermap.Map, keys []tile.RoutingKey, timeout time.Duration) (count int, err error) {
-	reader, err := shards.Call(context.Background(), current.FindShard(keys[0]).ID, rpc.MethodRecomputeDetails, timeout, codec.AppendRoutingKeys(nil, keys))
+	reader, err := shards.Call(context.Background(), current.FindShard(keys[0].GetTileKey()).ID, rpc.MethodRecomputeDetails, timeout, codec.AppendRoutingKeys(nil, keys))
 	if err != nil {
 		return 0, err
 	}

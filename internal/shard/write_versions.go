@@ -31,26 +31,21 @@ func (w *tileWriter) prepareWrite(write *state.WriteOperation, precondition *seq
 	if write.Versioning == nil {
 		write.Versioning = &state.Versioning{}
 	}
-	pins.release = w.jobs.Details.PinKeys(precondition.Keys)
+	// The delete of blocks has locked its slide, and names no indexed tile.
+	if len(write.DeletedBlocks) == 0 {
+		if err := w.pinVersionedWrite(write.Versioning, precondition.Keys, pins); err != nil {
+			return err
+		}
+	}
 	// The sequencer refuses the write if it has accepted another one of its keys since the sender's fence, which is earlier.
 	write.Versioning.ID = w.term.GetVersionID()
-	if w.checkInsert(write, precondition); write.IsInsert || !w.jobs.Details.HasIndexedTiles() {
+	if len(write.DeletedBlocks) > 0 {
 		return nil
 	}
-	var keys []tile.RoutingKey
-	for index, key := range precondition.Keys {
-		if write.Mutations[index].Condition != protocol.ConditionAbsent {
-			keys = append(keys, key)
-		}
+	if w.checkInsert(write, precondition); write.IsInsert && !write.IsRestore() || !w.jobs.Details.HasIndexedTiles() {
+		return nil
 	}
-	slices.Sort(keys)
-	records, err := w.jobs.Details.ReadRecords(keys)
-	keys = keys[:0]
-	for index := range records {
-		if records[index].Entry.IsIndexed() {
-			keys = append(keys, records[index].Key)
-		}
-	}
+	keys, err := w.listExpandedKeys(write, precondition.Keys)
 	if err == nil && len(keys) > 0 && !write.IsRestore() {
 		err = admitExpansion(w, len(keys), pins)
 	}
@@ -62,6 +57,32 @@ func (w *tileWriter) prepareWrite(write *state.WriteOperation, precondition *seq
 		return struct{}{}, w.ignoreLostDetails(records, err)
 	})
 	return err
+}
+
+// listExpandedKeys returns the sorted keys of the indexed tiles and versions that write changes one by one. It removes the
+// attributes from the puts of restored blocks, whose pages have them.
+func (w *tileWriter) listExpandedKeys(write *state.WriteOperation, tileKeys []tile.RoutingKey) (keys []tile.RoutingKey, err error) {
+	mutations := map[tile.RoutingKey]*protocol.Mutation{}
+	for index, key := range tileKeys {
+		if write.Mutations[index].Condition != protocol.ConditionAbsent && !write.IsInsert {
+			keys = append(keys, key)
+		}
+		if write.IsRestore() && write.Versioning.Holders[index] != "" {
+			holder := tile.NewVersionKey(key, write.Versioning.Holders[index])
+			keys, mutations[holder] = append(keys, holder), &write.Mutations[index]
+		}
+	}
+	slices.Sort(keys)
+	records, err := w.jobs.Details.ReadRecords(keys)
+	keys = keys[:0]
+	for index := range records {
+		if block := records[index].Entry.GetBlock(); block != nil && slices.Contains(write.Versioning.RestoredBlocks, block.GetKey()) {
+			mutations[records[index].Key].Info.Attributes = nil
+		} else if block != nil {
+			keys = append(keys, records[index].Key)
+		}
+	}
+	return keys, err
 }
 
 const (

@@ -52,11 +52,12 @@ func (c *Command) SalvageTiles(ctx context.Context) (count int, err error) {
 	var listErrors []error
 	for index := 0; index < len(shards) && err == nil; index++ {
 		listErrors = append(listErrors, sender.visitShard(ctx, &shards[index], func(listed page) {
-			if len(listed.Keys) == 0 || err != nil {
+			keys := slices.Concat(listed.Keys, listed.Retained)
+			if len(keys) == 0 || err != nil {
 				return
 			}
 			var pageCount int
-			pageCount, err = sender.salvagePage(ctx, &shards[index], listed.Keys)
+			pageCount, err = sender.salvagePage(ctx, &shards[index], keys)
 			count += pageCount
 		}))
 	}
@@ -71,7 +72,7 @@ func (c *Command) salvagePage(ctx context.Context, group *clustermap.Shard, keys
 		return 0, err
 	}
 	// The missing pieces of a large object may be in another shard.
-	keys = slices.DeleteFunc(keys, func(key tile.RoutingKey) bool { return !group.Range.Contains(key) })
+	keys = slices.DeleteFunc(keys, func(key tile.RoutingKey) bool { return !group.Range.Contains(key.GetTileKey()) })
 	for batch := range slices.Chunk(keys, salvageBatchCount) {
 		batchCount, _, err := callAnyNode[int](ctx, c, rpc.MethodSalvageTiles, salvageTimeout+pageTimeout, salvageRequest{Keys: batch})
 		if err != nil {

@@ -50,7 +50,7 @@ type upload struct {
 }
 
 func parseUpload(routingKey tile.RoutingKey) upload {
-	bucket, name := routingKey.Split()
+	bucket, name := routingKey.GetTileKey().Split()
 	if key, id, isPiece := tile.ParseUploadKey(name); isPiece && tile.IsInternalBucket(bucket) {
 		return upload{tile.GetOwnerBucket(bucket), key, id}
 	}
@@ -133,7 +133,7 @@ func (s *Service) selectIncompleteObjects(pieceKeys []tile.RoutingKey) ([]tile.R
 // other key either: it follows a key in the scope, or starts a shard.
 func (s *Service) listInScope(credential *clustermap.Credential, start tile.RoutingKey) (jobs.UnreadablePage, error) {
 	isOutside := func(key tile.RoutingKey) bool {
-		bucket, name := key.Split()
+		bucket, name := key.GetTileKey().Split()
 		return !credential.MayImport(bucket, name)
 	}
 	for {
@@ -144,9 +144,9 @@ func (s *Service) listInScope(credential *clustermap.Credential, start tile.Rout
 		if err != nil || current.FindShard(listed.Next).Range.Start == listed.Next {
 			return listed, err
 		}
-		keys := slices.Concat(listed.Tiles, listed.Objects, listed.Retained)
-		for _, pieceKey := range listed.RetainedObjects {
-			owner := parseUpload(pieceKey)
+		keys := slices.Concat(listed.Tiles, listed.Objects)
+		for _, retained := range slices.Concat(listed.Retained, listed.RetainedObjects) {
+			owner := parseUpload(retained)
 			keys = append(keys, tile.NewRoutingKey(owner.Bucket, owner.Key))
 		}
 		if len(keys) > 0 {

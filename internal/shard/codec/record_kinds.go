@@ -30,6 +30,8 @@ const (
 	BlockBodyRecordKind      = 0xd9 // last routing key: the keys, locations and sizes of that block
 	StaleTrailerRecordKind   = 0xda // segment ID: nothing; the segment has had a tileindex.TrailerStale
 	VersionRecordKind        = 0xe8 // tile.NewVersionKey: tileindex.Version, and an index entry
+	RetainedBlockRecordKind  = 0xec // version key of the last tile: tileindex.Block, with its tileindex.Version
+	RetainedBodyRecordKind   = 0xed // the same key: the body of that block
 	HistoryRecordKind        = 0xc8 // log, generation, offset: a part of the writehistory.History
 
 	// The change feed, at feature level 3.
@@ -71,6 +73,8 @@ var recordFormats = [256]struct {
 	BlockBodyRecordKind:      {"block body of a slide index", RecordVersion1},
 	StaleTrailerRecordKind:   {"stale trailer record", RecordVersion1},
 	VersionRecordKind:        {"version record", RecordVersion1},
+	RetainedBlockRecordKind:  {"retained block", RecordVersion1},
+	RetainedBodyRecordKind:   {"body of a retained block", RecordVersion1},
 	HistoryRecordKind:        {"history record", RecordVersion1},
 
 	OutboxRecordKind:          {"outbox record", RecordVersion1},

@@ -43,7 +43,7 @@ func (s *Source) CommitEntries(records []*tileindex.Record) error {
 	operation, size := &state.ExpandOperation{}, 0
 	for index, record := range records {
 		if record.IsIndexable() {
-			expanded := tileindex.ExportedRecord{Key: record.Key, Exists: true, Entry: record.Entry}
+			expanded := tileindex.ExportedRecord{Key: record.Key, Exists: true, Entry: record.Entry, Version: record.Version}
 			operation.Records = append(operation.Records, expanded)
 			size += len(record.Key) + len(record.Entry.Info.Attributes)
 		}
@@ -57,12 +57,12 @@ func (s *Source) CommitEntries(records []*tileindex.Record) error {
 	return nil
 }
 
-// ExpandBlock expands all tiles of the block that ends at lastKey, which removes the block. It is no error if there
+// ExpandBlock expands all tiles of the block with blockKey, which removes the block. It is no error if there
 // is none, or if isSelected is false for it. isSelected may be nil.
-func (s *Source) ExpandBlock(lastKey tile.RoutingKey, isSelected func(*tileindex.LoadedBlock) bool, cause device.Cause) error {
+func (s *Source) ExpandBlock(blockKey tile.RoutingKey, isSelected func(*tileindex.LoadedBlock) bool, cause device.Cause) error {
 	var keys []tile.RoutingKey
 	err := s.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
-		if block := reader.LoadBlock(lastKey); block != nil && (isSelected == nil || isSelected(block)) {
+		if block := reader.LoadBlock(blockKey); block != nil && (isSelected == nil || isSelected(block)) {
 			for key := range block.VisitEntries {
 				keys = append(keys, key)
 			}

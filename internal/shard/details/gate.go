@@ -18,6 +18,8 @@ type gate struct {
 	mutex sync.Mutex
 	pins  list.List
 	locks []*rangeLock
+	// suspensionCount is the callers of SuspendBlockMoves that have not resumed.
+	suspensionCount int
 }
 
 type rangeLock struct {
@@ -26,10 +28,14 @@ type rangeLock struct {
 }
 
 func (l *rangeLock) containsAny(keys []tile.RoutingKey) bool {
-	return slices.ContainsFunc(l.ranges, func(locked tile.Range) bool { return slices.ContainsFunc(keys, locked.Contains) })
+	return slices.ContainsFunc(keys, func(key tile.RoutingKey) bool {
+		tileKey := key.GetTileKey()
+		return slices.ContainsFunc(l.ranges, func(locked tile.Range) bool { return locked.Contains(tileKey) })
+	})
 }
 
-// PinKeys returns once no block is added or deleted that has any of keys. None is until release is called.
+// PinKeys returns once no block is added or deleted that has any of keys. None is until release is called. A version
+// key stands for its tile.
 func (g *gate) PinKeys(keys []tile.RoutingKey) (release func()) {
 	g.mutex.Lock()
 	pin, locks := g.pins.PushBack(keys), slices.Clone(g.locks)
@@ -49,9 +55,40 @@ func (g *gate) PinKeys(keys []tile.RoutingKey) (release func()) {
 // TryLockRanges lets the caller add or delete blocks in ranges until it calls release. It returns nil if a key in them
 // is pinned or locked.
 func (g *gate) TryLockRanges(ranges ...tile.Range) (release func()) {
-	added := &rangeLock{ranges: ranges}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	return g.addLock(ranges)
+}
+
+// TryLockForBlockMove is TryLockRanges for a write that retains or restores blocks. It also returns nil during a suspension.
+func (g *gate) TryLockForBlockMove(ranges ...tile.Range) (release func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.suspensionCount > 0 {
+		return nil
+	}
+	return g.addLock(ranges)
+}
+
+// SuspendBlockMoves returns once no block is retained or restored. None is until resume is called.
+func (g *gate) SuspendBlockMoves() (resume func()) {
+	g.mutex.Lock()
+	g.suspensionCount++
+	locks := slices.Clone(g.locks)
+	g.mutex.Unlock()
+	for _, held := range locks {
+		held.released.Wait(context.Background(), g.scheduler, sched.Forever)
+	}
+	return func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.suspensionCount--
+	}
+}
+
+// addLock requires the mutex.
+func (g *gate) addLock(ranges []tile.Range) (release func()) {
+	added := &rangeLock{ranges: ranges}
 	for pin := g.pins.Front(); pin != nil; pin = pin.Next() {
 		if added.containsAny(pin.Value.([]tile.RoutingKey)) {
 			return nil

@@ -60,6 +60,12 @@ func NewClientAccess(reader stripe.Reader) Access {
 // it need not exist. After ErrUnreadable, only the unreadable ones are still indexed.
 func (s *Source) Complete(records []tileindex.Record, access Access) error {
 	pending := selectIndexed(records)
+	for _, record := range pending {
+		if record.Version.Kind == tileindex.VersionGap {
+			record.Entry = tileindex.Entry{} // It has no details.
+		}
+	}
+	pending = slices.DeleteFunc(pending, isComplete)
 	if access.Cause == device.CauseRead && len(pending) <= maxCachedTrailerCount {
 		reads := s.planTrailerReads(pending)
 		s.term.Stripes.ReadCached(access.Reader, reads)

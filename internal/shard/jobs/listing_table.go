@@ -81,11 +81,11 @@ func (r *relocator) writeTable(pages []tablePage, limits stripeLimits, cause dev
 	return written, nil
 }
 
-// listTableBlocks returns the blocks whose pages are in table, in key order.
+// listTableBlocks returns the blocks whose pages are in table.
 func (e *environment) listTableBlocks(table state.SegmentRecord) (blocks []tileindex.Block, err error) {
 	keys := tile.Range{Start: table.FirstKey, End: tile.GetPrefixEnd(table.LastKey)}
 	err = e.term.Index.Read(keys, func(index *tileindex.Reader) {
-		for block := range index.VisitBlocks {
+		for block := range index.VisitAllBlocks(keys) {
 			if block.Page.Segment == table.Layout.ID {
 				blocks = append(blocks, *block)
 			}
@@ -108,9 +108,11 @@ func (r *relocator) rewriteTables(tables []state.SegmentRecord, cause device.Cau
 	if len(pages) == 0 {
 		return nil
 	}
-	slices.SortFunc(pages, func(a, b tablePage) int { return cmp.Compare(a.block.LastKey, b.block.LastKey) })
+	slices.SortFunc(pages, func(a, b tablePage) int {
+		return cmp.Or(cmp.Compare(a.block.LastKey, b.block.LastKey), cmp.Compare(a.block.VersionID, b.block.VersionID))
+	})
 	for _, page := range pages {
-		moves = append(moves, state.PageMove{LastKey: page.block.LastKey, Source: page.block.Page})
+		moves = append(moves, state.PageMove{LastKey: page.block.GetKey(), Source: page.block.Page})
 	}
 	limits, err := r.chooseStripeLimits(cause)
 	if err != nil {
@@ -155,7 +157,7 @@ func (r *relocator) readLivePages(table state.SegmentRecord, cause device.Cause)
 func (e *environment) salvageTable(table state.SegmentRecord) error {
 	blocks, err := e.listTableBlocks(table)
 	for index := 0; index < len(blocks) && !e.term.IsStopped(); index++ {
-		err = cmp.Or(e.Details.ExpandBlock(blocks[index].LastKey, nil, device.CauseRepair), err)
+		err = cmp.Or(e.Details.ExpandBlock(blocks[index].GetKey(), nil, device.CauseRepair), err)
 	}
 	return err
 }

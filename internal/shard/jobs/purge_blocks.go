@@ -14,6 +14,7 @@ import (
 
 // purgeBlocks removes each block that has a removed tile of target, by expanding its other tiles. Its page is then dead.
 func (p *Purger) purgeBlocks(target purgeTarget) error {
+	defer p.Details.SuspendBlockMoves()()
 	var candidates []tile.RoutingKey
 	err := p.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
 		for block := index.FindBlock(""); block != nil; {
@@ -24,6 +25,11 @@ func (p *Purger) purgeBlocks(target purgeTarget) error {
 				candidates = append(candidates, block.LastKey)
 			}
 			block = index.FindBlock(next)
+		}
+		for block := range visitRetainedBlocks(index, "", target) {
+			if block.CountLiveTiles() < block.TileCount {
+				candidates = append(candidates, block.GetKey())
+			}
 		}
 	})
 	isAffected := func(block *tileindex.LoadedBlock) bool { return block.HasRemovedKey(target.matches) }

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"iter"
 	"slices"
 
 	"stripeseal/internal/base/tile"
@@ -10,31 +11,107 @@ import (
 	"stripeseal/internal/transport/protocol"
 )
 
-// visitPurgedVersions calls remove with the versions that request selects, which must remove them or fail. Unlike
-// dead tiles, those of longer names stay. It fails at a version that holds protect.
+// versionPurge finds the versions that request selects. Unlike dead tiles, those of longer names stay.
+type versionPurge struct {
+	index   tileindex.Index
+	request *protocol.PurgeRequest
+	target  purgeTarget
+	// remove must commit removal or fail. keys has the versions that it removes.
+	remove func(keys []tile.RoutingKey, removal state.Operation) error
+}
+
+// visitPurgedVersions calls remove for the versions that request selects. It fails at a version that holds protect.
 func (p *Purger) visitPurgedVersions(
-	request *protocol.PurgeRequest, getHolds func() *clustermap.LegalHolds, remove func([]tile.RoutingKey) error,
+	request *protocol.PurgeRequest, getHolds func() *clustermap.LegalHolds, remove func(state.Operation) error,
 ) error {
-	target := newPurgeTarget(request.Bucket, request.Prefixes...)
-	selector := func(versionKey tile.RoutingKey, _ *tileindex.Version) (bool, tile.RoutingKey) {
-		key, id := versionKey.SplitVersion()
-		if locality := key.GetLocality(); !target.mayStartWith(locality) {
-			return false, tile.GetPrefixEnd(locality)
+	purge := versionPurge{index: p.term.Index, request: request, target: newPurgeTarget(request.Bucket, request.Prefixes...)}
+	purge.remove = func(keys []tile.RoutingKey, removal state.Operation) error {
+		if err := checkVersionsErasable(keys, getHolds()); err != nil {
+			return err
 		}
-		_, name := key.Split()
-		return id < request.VersionBound && target.matches(key) && slices.ContainsFunc(request.Prefixes, func(prefix string) bool {
-			return tile.Selection{Prefix: prefix, IsPartial: !request.IsWholeName}.Contains(name)
-		}), ""
+		return remove(removal)
 	}
+	// An alias goes before the block that has its content. Compaction may expand a block at any time.
+	hadRetainedBlocks := p.hasRetainedBlocks()
+	if err := purge.removeRecords(); err != nil || !hadRetainedBlocks {
+		return err
+	}
+	if err := purge.removeBlocks(); err != nil {
+		return err
+	}
+	return purge.removeRecords()
+}
+
+// selectVersion is a versionSelector.
+func (v *versionPurge) selectVersion(versionKey tile.RoutingKey, _ *tileindex.Version) (isSelected bool, skipTo tile.RoutingKey) {
+	key, id := versionKey.SplitVersion()
+	if locality := key.GetLocality(); !v.target.mayStartWith(locality) {
+		return false, tile.GetPrefixEnd(locality)
+	}
+	_, name := key.Split()
+	return id < v.request.VersionBound && v.target.matches(key) && slices.ContainsFunc(v.request.Prefixes, func(prefix string) bool {
+		return tile.Selection{Prefix: prefix, IsPartial: !v.request.IsWholeName}.Contains(name)
+	}), ""
+}
+
+func (v *versionPurge) removeRecords() error {
 	for start := tile.RoutingKey(""); ; {
-		keys, next, err := selectVersions(p.term.Index, start, selector)
+		keys, next, err := selectVersions(v.index, start, v.selectVersion)
 		if err == nil && len(keys) > 0 {
-			if err = checkVersionsErasable(keys, getHolds()); err == nil {
-				err = remove(keys)
-			}
+			err = v.remove(keys, &state.RemoveVersionsOperation{Keys: keys})
 		}
 		if start = next; err != nil || next == "" {
 			return err
+		}
+	}
+}
+
+// removeBlocks removes the selected versions of one retained block at a time.
+func (v *versionPurge) removeBlocks() error {
+	for after := tile.RoutingKey(""); ; {
+		var block *tileindex.LoadedBlock
+		err := v.index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
+			for found := range visitRetainedBlocks(reader, after.GetTileKey(), v.target) {
+				if found.GetKey() > after {
+					block = reader.LoadBlock(found.GetKey())
+					return
+				}
+			}
+		})
+		if err != nil || block == nil {
+			return err
+		}
+		after = block.GetKey()
+		var keys []tile.RoutingKey
+		for key := range block.VisitEntries {
+			if isSelected, _ := v.selectVersion(key, nil); isSelected {
+				keys = append(keys, key)
+			}
+		}
+		if len(keys) == block.CountLiveTiles() {
+			err = v.remove(keys, &state.RemoveBlocksOperation{Keys: []tile.RoutingKey{after}})
+		} else if len(keys) > 0 {
+			err = v.remove(keys, &state.RemoveVersionsOperation{Keys: keys})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// visitRetainedBlocks yields the retained blocks from start on whose localities may have a key of target.
+func visitRetainedBlocks(reader *tileindex.Reader, start tile.RoutingKey, target purgeTarget) iter.Seq[*tileindex.Block] {
+	return func(yield func(*tileindex.Block) bool) {
+		for from, hasSkipped := start, true; hasSkipped; {
+			hasSkipped = false
+			for block := range reader.VisitRetainedBlocks(tile.Range{Start: from}) {
+				if locality := block.LastKey.GetLocality(); !target.mayStartWith(locality) {
+					from, hasSkipped = tile.GetPrefixEnd(locality), true
+					break
+				} else if !yield(block) {
+					return
+				}
+			}
 		}
 	}
 }
@@ -50,7 +127,7 @@ func (p *Purger) issueVersionBound(request *protocol.PurgeRequest) (string, erro
 	if bounded.VersionBound = p.term.GetVersionID(); request.AcceptsBound {
 		return bounded.VersionBound, nil
 	}
-	return "", p.visitPurgedVersions(&bounded, p.term.Sequencer.GetLegalHolds, func([]tile.RoutingKey) error {
+	return "", p.visitPurgedVersions(&bounded, p.term.Sequencer.GetLegalHolds, func(state.Operation) error {
 		return protocol.NewError(protocol.StatusInvalid, "the purge selects retained tiles, which needs a later client than version 2.1")
 	})
 }
@@ -77,7 +154,7 @@ func (p *Purger) CheckLockedVersions(request *protocol.PurgeRequest, holds *clus
 
 // purgeVersions makes the retained tiles of request dead. The sequencer must have the holds of this term.
 func (p *Purger) purgeVersions(request *protocol.PurgeRequest) error {
-	return p.visitPurgedVersions(request, p.term.Sequencer.GetLegalHolds, func(keys []tile.RoutingKey) error {
-		return p.term.CommitWithRetry(&state.RemoveVersionsOperation{Keys: keys}, nil)
+	return p.visitPurgedVersions(request, p.term.Sequencer.GetLegalHolds, func(removal state.Operation) error {
+		return p.term.CommitWithRetry(removal, nil)
 	})
 }

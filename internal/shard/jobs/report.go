@@ -115,7 +115,7 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 		report.SlideRecordCount = &slides.SlideCount
 	}
 	report.RetainedTileCount, report.RetainedBytes = j.state.GetTotals().Versions.TileCount, j.state.GetTotals().Versions.Bytes
-	report.SlideIndexTileCount = j.state.GetTotals().Indexed.TileCount
+	report.SlideIndexTileCount = j.state.GetTotals().CountLiveIndexedTiles()
 	report.RebalanceRemainingBytes = j.Rebalancer.getRemainingBytes(clusterMap.Settings.Rebalance)
 	if j.state.GetTotals().PinnedBytes > 0 {
 		report.IsFullyRedundant = report.IsFullyRedundant && status.MinPayloadCopies >= clustermap.PayloadCopyCount

@@ -11,6 +11,9 @@ import (
 // A retained tile moves like a live one, under the key of its version. If a tile is retained or restored during its
 // move, the move has no effect, and the tile stays in its source.
 
+// BlockDeleteCost is the deletes of single tiles that take as long to apply as that of a block.
+const BlockDeleteCost = 16
+
 // getRecordKey returns the key of the record that locates the tile.
 func (t *liveTile) getRecordKey() tile.RoutingKey { return cmp.Or(t.versionKey, t.key) }
 
@@ -42,11 +45,21 @@ func (e *environment) HasVersions() bool {
 	return e.state.GetTotals().Versions.Count > 0
 }
 
+// hasRetainedBlocks needs no lock.
+func (e *environment) hasRetainedBlocks() bool {
+	e.state.RLock()
+	defer e.state.RUnlock()
+	return e.state.GetTotals().Versions.IndexedCount > 0
+}
+
 // visitVersionSlices calls visit with the keys of the versions of the tiles in keys, one bounded slice at a time.
-func visitVersionSlices(index tileindex.Index, keys tile.Range, visit func(keys []tile.RoutingKey) error) error {
+func visitVersionSlices(index tileindex.Index, keys tile.Range, includesIndexed bool, visit func(keys []tile.RoutingKey) error) error {
 	for start := tile.GetVersionBound(keys.Start); ; {
 		var slice []tile.RoutingKey
 		err := index.Read(keys, func(reader *tileindex.Reader) {
+			if !includesIndexed {
+				reader.IgnoreIndexedTiles()
+			}
 			for version := range reader.VisitVersionsFrom(start, keys) {
 				if slice = append(slice, version.Key); len(slice) == importSliceCount {
 					break

@@ -3,6 +3,7 @@ package jobs
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,13 @@ func newSlideIndexer(e *environment) *SlideIndexer {
 // MayHaveIndexedAfter reports whether a block may have a tile that was written after fence, which is of this term.
 func (x *SlideIndexer) MayHaveIndexedAfter(fence protocol.Fence) bool {
 	return x.lastFenceIndex.Load() > fence.Index
+}
+
+// RecordIndexedWrites raises the bound of MayHaveIndexedAfter to all accepted writes. The caller has locked the range of a new block.
+func (x *SlideIndexer) RecordIndexedWrites() {
+	x.runner.lock()
+	defer x.runner.unlock()
+	x.lastFenceIndex.Store(x.term.Sequencer.GetFence().Index)
 }
 
 // noteChanges takes the records that an apply has named. The caller holds the runner's lock.
@@ -180,14 +188,17 @@ func (x *SlideIndexer) commitBlocks(
 		if !isRecorded {
 			operation.Added = []state.SegmentRecord{table}
 		}
-		release := x.Details.TryLockRanges(ranges...)
+		release, lockErr := x.lockFreeRanges(ranges)
+		if lockErr != nil {
+			return isRecorded, lockErr
+		}
 		if release == nil {
 			x.runner.lock()
 			x.isSettled = false
 			x.runner.unlock()
 			continue
 		}
-		x.lastFenceIndex.Store(x.term.Sequencer.GetFence().Index)
+		x.RecordIndexedWrites()
 		err = x.term.CommitWithRetry(operation, nil)
 		release()
 		if isRecorded = isRecorded || err == nil; err == nil {
@@ -195,4 +206,18 @@ func (x *SlideIndexer) commitBlocks(
 		}
 	}
 	return isRecorded, err
+}
+
+// lockFreeRanges is TryLockRanges. It also returns nil if a restore has added a block in ranges since they were read.
+func (x *SlideIndexer) lockFreeRanges(ranges []tile.Range) (release func(), err error) {
+	if release = x.Details.TryLockRanges(ranges...); release == nil {
+		return nil, nil
+	}
+	hasBlock := false
+	err = x.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) { hasBlock = slices.ContainsFunc(ranges, index.HasLiveBlock) })
+	if err != nil || hasBlock {
+		release()
+		return nil, err
+	}
+	return release, nil
 }

@@ -76,6 +76,7 @@ func (s *splitCopy) run() error {
 	if err := s.runner.waitUntil(func() bool { return s.runner.countRunning(jobSlideRecords, jobSlideIndex, jobHistoryExpiry) == 0 }); err != nil {
 		return err
 	}
+	defer s.Details.SuspendBlockMoves()()
 	if err := s.expandBoundaryBlocks(); err != nil {
 		return err
 	}
@@ -186,7 +187,7 @@ func visitKeySlices(term *leadership.Term, keys tile.Range, includesIndexed bool
 		if err != nil {
 			return err
 		} else if len(slice) == 0 {
-			return visitVersionSlices(term.Index, whole, visit)
+			return visitVersionSlices(term.Index, whole, includesIndexed, visit)
 		}
 		keys.Start = slice[len(slice)-1] + "\x00"
 		if err := errors.Join(term.Sleep(0), visit(slice)); err != nil {

@@ -24,8 +24,10 @@ func (s *splitCopy) expandBoundaryBlocks() error {
 	var lastKeys []tile.RoutingKey
 	err := s.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
 		for _, child := range s.children {
-			if block := index.FindBlock(child.target.Keys.Start); block != nil && block.FirstKey < child.target.Keys.Start {
-				lastKeys = append(lastKeys, block.LastKey)
+			for block := range index.VisitAllBlocks(tile.GetKeyRange(child.target.Keys.Start)) {
+				if block.FirstKey < child.target.Keys.Start {
+					lastKeys = append(lastKeys, block.GetKey())
+				}
 			}
 		}
 	})
@@ -36,8 +38,25 @@ func (s *splitCopy) expandBoundaryBlocks() error {
 }
 
 func (s *childCopy) copyBlocks() error {
-	for keys := s.target.Keys; keys.Contains(keys.Start); {
-		exported, err := s.term.Index.ExportBlocks(keys, importSliceCount)
+	err := s.copyBlockSlices("copied blocks of a slide index", func(after tile.RoutingKey) (tileindex.Export, error) {
+		keys := s.target.Keys
+		if keys.Start = max(keys.Start, after+"\x00"); after != "" && !keys.Contains(keys.Start) {
+			return tileindex.Export{}, nil
+		}
+		return s.term.Index.ExportBlocks(keys, importSliceCount)
+	})
+	if err != nil {
+		return err
+	}
+	return s.copyBlockSlices("copied retained blocks", func(after tile.RoutingKey) (tileindex.Export, error) {
+		return s.term.Index.ExportRetainedBlocks(s.target.Keys, after, importSliceCount)
+	})
+}
+
+// copyBlockSlices sends the results of export, which takes the key of the last block that was sent. It logs message for each.
+func (s *childCopy) copyBlockSlices(message string, export func(after tile.RoutingKey) (tileindex.Export, error)) error {
+	for after := tile.RoutingKey(""); ; {
+		exported, err := export(after)
 		if err != nil || len(exported.Blocks) == 0 {
 			return err
 		}
@@ -53,17 +72,18 @@ func (s *childCopy) copyBlocks() error {
 		if err := cmp.Or(s.sendExport(exported), s.term.Sleep(0)); err != nil {
 			return err
 		}
-		s.term.Logger.Debug("copied blocks of a slide index", "shard", s.term.ID, "count", len(exported.Blocks))
-		keys.Start = exported.Blocks[len(exported.Blocks)-1].GetRange().End
+		s.term.Logger.Debug(message, "shard", s.term.ID, "count", len(exported.Blocks))
+		after = exported.Blocks[len(exported.Blocks)-1].GetKey()
 	}
-	return nil
 }
 
 // pinBlockSegments has the next import bring the segments of blocks. It reports false if one of them is no longer live.
 func (s *childCopy) pinBlockSegments(blocks []*tileindex.LoadedBlock) (bool, error) {
 	var ids []chunkstore.SegmentID
 	for _, block := range blocks {
-		ids = append(ids, block.Page.Segment)
+		if block.Version.Kind != tileindex.VersionGap {
+			ids = append(ids, block.Page.Segment)
+		}
 		for id := range block.VisitSegments {
 			ids = append(ids, id)
 		}
@@ -86,14 +106,14 @@ func (s *childCopy) pinBlockSegments(blocks []*tileindex.LoadedBlock) (bool, err
 
 // dropBlocks removes the blocks that lie wholly in keys, during the split attempt.
 func dropBlocks(term *leadership.Term, keys tile.Range, attempt codec.SplitAttempt) error {
-	for keys.Contains(keys.Start) {
+	for {
 		dropped := &state.DropBlocksOperation{Attempt: attempt}
 		err := term.Index.Read(keys, func(index *tileindex.Reader) {
-			for block := range index.VisitBlocks {
+			for block := range index.VisitAllBlocks(keys) {
 				if len(dropped.LastKeys) == dropSliceCount {
 					return
 				} else if keys.Contains(block.FirstKey) && keys.Contains(block.LastKey) {
-					dropped.LastKeys = append(dropped.LastKeys, block.LastKey)
+					dropped.LastKeys = append(dropped.LastKeys, block.GetKey())
 				}
 			}
 		})
@@ -103,7 +123,8 @@ func dropBlocks(term *leadership.Term, keys tile.Range, attempt codec.SplitAttem
 		if err := term.CommitWithRetry(dropped, nil); err != nil {
 			return err
 		}
-		keys.Start = dropped.LastKeys[len(dropped.LastKeys)-1] + "\x00"
+		if err := term.Sleep(0); err != nil {
+			return err
+		}
 	}
-	return nil
 }

@@ -28,7 +28,7 @@ func (s *Splitter) limitChildren(starts []tile.RoutingKey) ([]tile.RoutingKey, e
 			for _, key := range keys {
 				entry := tileindex.ReadRecord(index, key).Entry
 				if entry.IsIndexed() {
-					lastKeys[entry.GetPage().Segment] = key
+					lastKeys[entry.GetPage().Segment] = max(lastKeys[entry.GetPage().Segment], key.GetTileKey())
 				}
 				if entry.Location.IsSealed() {
 					lastKeys[entry.Location.Segment] = max(lastKeys[entry.Location.Segment], key.GetTileKey())

@@ -15,9 +15,9 @@ import (
 // entrySize is the bytes of a typical entry before compression.
 const entrySize = 100
 
-// getTileWeight returns the size of the shard's entries and blocks.
+// getTileWeight returns the size of the shard's entries and blocks, without the versions.
 func getTileWeight(totals state.Totals) int64 {
-	return totals.TileCount - totals.Versions.Count - totals.Indexed.TileCount + totals.Indexed.Bytes/entrySize
+	return totals.TileCount - totals.Versions.Count - totals.CountLiveIndexedTiles() + (totals.Indexed.Bytes-totals.Versions.BlockBytes)/entrySize
 }
 
 // weightedKey is the key of a record, or the first key of a block.

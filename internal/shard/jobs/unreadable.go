@@ -22,7 +22,7 @@ type UnreadablePage struct {
 	Tiles []tile.RoutingKey
 	// Objects is the large objects, whose pieces another shard may have lost in a recovery.
 	Objects []tile.RoutingKey
-	// Retained has the tile key of each unreadable retained tile. RetainedObjects has a key among the pieces of each
+	// Retained has the version key of each unreadable retained tile. RetainedObjects has a key among the pieces of each
 	// retained large object.
 	Retained, RetainedObjects []tile.RoutingKey
 	// Next is the start of the rest, if there is one.
@@ -54,7 +54,7 @@ func (j *Set) ListUnreadable(clusterMap *clustermap.Map, keys tile.Range) (page 
 			}
 			candidate.data = nil
 		case candidate.versionKey != "":
-			page.Retained = append(page.Retained, candidate.key)
+			page.Retained = append(page.Retained, candidate.versionKey)
 		default:
 			page.Tiles = append(page.Tiles, candidate.key)
 		}

@@ -23,6 +23,8 @@ const (
 	removedVersionCount, removedVersionBytes = 1024, 256 << 10
 	// visitedVersionCount bounds the versions that one read of the index examines.
 	visitedVersionCount = 64 * removedVersionCount
+	// removedBlockCount bounds one state.RemoveBlocksOperation, and visitedBlockCount the retained blocks that one read examines.
+	removedBlockCount, visitedBlockCount = 64, 1 << 14
 	// maxRestoreCount bounds the slices of restores that a shard commits at a time.
 	maxRestoreCount = 1024
 )
@@ -46,7 +48,8 @@ type versionSweep struct {
 	clusterMap *clustermap.Map
 	now        clock.ExpiryTime
 	from       tile.RoutingKey
-	isFinished bool
+	// The retained blocks follow the versions that have records of their own.
+	isAtBlocks, isFinished bool
 }
 
 // scheduleExpiry starts the next task of a sweep. The caller holds the runner's lock.
@@ -81,26 +84,37 @@ func (x *versionExpirer) advanceSweep(sweep *versionSweep) (err error) {
 			return err
 		}
 	}
-	removal := &state.RemoveVersionsOperation{Time: sweep.now.Now.UnixMilli()}
-	var next tile.RoutingKey
-	removal.Keys, next, err = selectVersions(x.term.Index, sweep.from, func(key tile.RoutingKey, version *tileindex.Version) (bool, tile.RoutingKey) {
+	isExpired := func(key tile.RoutingKey, version *tileindex.Version) (bool, tile.RoutingKey) {
 		bucket, _ := key.GetTileKey().Split()
 		period := sweep.clusterMap.Buckets[bucket].Policy.UndeletePeriod
 		// Without a period even a version from the future goes, unless the sequencer has accepted it under a later policy.
 		isUnused := period == 0 && x.term.Sequencer.GetLegalHolds().GetPolicy(bucket).Version <= sweep.clusterMap.Version
 		return isUnused || version.LatestAt < sweep.now.GetCutoff(period).UnixMilli(), ""
-	})
-	if err == nil && len(removal.Keys) > 0 {
+	}
+	var keys []tile.RoutingKey
+	var next tile.RoutingKey
+	var removal state.Operation
+	cost := 1
+	if sweep.isAtBlocks {
+		keys, next, err = selectRetainedBlocks(x.term.Index, sweep.from, isExpired)
+		removal, cost = &state.RemoveBlocksOperation{Keys: keys, Time: sweep.now.Now.UnixMilli()}, BlockDeleteCost
+	} else {
+		keys, next, err = selectVersions(x.term.Index, sweep.from, isExpired)
+		removal = &state.RemoveVersionsOperation{Keys: keys, Time: sweep.now.Now.UnixMilli()}
+	}
+	if err == nil && len(keys) > 0 {
 		err = x.commitRemoval(removal)
 	}
 	if err != nil {
 		return err
 	}
-	sweep.from, sweep.isFinished = next, next == ""
-	return x.term.Sleep(x.term.Governor.Reserve(admission.Delete, int64(len(removal.Keys))))
+	if sweep.from = next; next == "" {
+		sweep.isAtBlocks, sweep.isFinished = true, sweep.isAtBlocks || !x.hasRetainedBlocks()
+	}
+	return x.term.Sleep(x.term.Governor.Reserve(admission.Delete, int64(cost*len(keys))))
 }
 
-func (x *versionExpirer) commitRemoval(removal *state.RemoveVersionsOperation) error {
+func (x *versionExpirer) commitRemoval(removal state.Operation) error {
 	if !x.lock.Acquire(context.Background(), maxRestoreCount, sequencer.AdmissionTimeout/2) {
 		return errors.New("a restore is still being committed")
 	}
@@ -121,9 +135,10 @@ type versionSelector func(key tile.RoutingKey, version *tileindex.Version) (isSe
 
 // selectVersions returns the keys for one state.RemoveVersionsOperation, of the tiles from start on. It selects only
 // the earliest versions of each tile, because an alias depends on the later ones. Once those keys are removed, the
-// search continues at next, unless that is empty.
+// search continues at next, unless that is empty. It skips the retained blocks.
 func selectVersions(index tileindex.Index, start tile.RoutingKey, selector versionSelector) (keys []tile.RoutingKey, next tile.RoutingKey, err error) {
 	err = index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
+		reader.IgnoreIndexedTiles()
 		visitCount, size := 0, 0
 		for hasSkipped := true; hasSkipped; {
 			hasSkipped = false
@@ -142,4 +157,32 @@ func selectVersions(index tileindex.Index, start tile.RoutingKey, selector versi
 		}
 	})
 	return keys, next, err
+}
+
+// selectRetainedBlocks is selectVersions for one state.RemoveBlocksOperation. selector takes the key of a block.
+func selectRetainedBlocks(index tileindex.Index, start tile.RoutingKey, selector versionSelector) (keys []tile.RoutingKey, next tile.RoutingKey, err error) {
+	err = index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
+		reader.IgnoreIndexedTiles()
+		visitCount := 0
+		for block := range reader.VisitRetainedBlocks(tile.Range{Start: start}) {
+			if visitCount++; len(keys) == removedBlockCount || visitCount > visitedBlockCount && block.LastKey > start {
+				next = block.LastKey
+				return
+			}
+			if isSelected, _ := selector(block.GetKey(), &block.Version); isSelected && !hasEarlierAlias(reader, block) {
+				keys = append(keys, block.GetKey())
+			}
+		}
+	})
+	return keys, next, err
+}
+
+// hasEarlierAlias reports whether an alias may take its content from block.
+func hasEarlierAlias(reader *tileindex.Reader, block *tileindex.Block) bool {
+	for version := range reader.VisitVersions(block.GetRange()) {
+		if _, id := version.Key.SplitVersion(); version.Version.Kind == tileindex.VersionAlias && id < block.VersionID {
+			return true
+		}
+	}
+	return false
 }

@@ -65,12 +65,17 @@ func (t *usageTable) addEntry(key tile.RoutingKey, entry *tileindex.Entry, sign 
 	}
 }
 
-func (t *usageTable) subtractBlock(block *tileindex.LoadedBlock) {
+// addBlock adds (sign 1) or subtracts (sign -1) the tiles of block.
+func (t *usageTable) addBlock(block *tileindex.LoadedBlock, sign int64) {
 	// The cursor of a complete table is empty.
 	if t.isComplete || t.cursor != "" {
 		totals := block.SumTiles(tile.Range{End: t.cursor})
 		bucket, _ := block.LastKey.Split()
-		t.addUsage(bucket, BucketUsage{TileCount: -totals.TileCount, Bytes: -totals.Bytes})
+		if !block.IsRetained() {
+			t.addUsage(bucket, BucketUsage{TileCount: sign * totals.TileCount, Bytes: sign * totals.Bytes})
+		} else if block.Version.Kind == tileindex.VersionTile {
+			t.addUsage(bucket, BucketUsage{RetainedCount: sign * totals.TileCount, RetainedBytes: sign * totals.Bytes})
+		}
 	}
 }
 

@@ -42,9 +42,14 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 		c.update.NoteEmptyShard(stamp)
 	}
 	result := WriteResult{ModifiedAt: o.ModifiedAt, SliceEnd: o.SliceEnd}
-	result.DeletedCount = blockEffects{c}.deleteBlocks(o.DeletedBlocks, stamp)
 	stagedOffset, versions := 0, versionEffects{c, o}
+	versions.retainBlocks()
+	result.DeletedCount = blockEffects{c}.deleteBlocks(o.DeletedBlocks, stamp)
+	isInRestoredBlock := versions.restoreBlocks(stamp)
 	for index := range o.Mutations {
+		if isInRestoredBlock[index] {
+			continue
+		}
 		mutation, target := &o.Mutations[index], o.Records[index]
 		var stored tileindex.Location
 		if placed := o.GetPlacement(index); placed.SegmentNumber > 0 {

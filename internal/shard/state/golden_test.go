@@ -19,7 +19,7 @@ import (
 
 func TestGoldenOperations(t *testing.T) {
 	sampleCounts := map[byte]int{}
-	for _, sample := range append(slices.Concat(listSampleOperations(), listCheckpointOperations(), listSlideIndexOperations()), &InheritBudgetOperation{SealedLiveBytes: 9000}, &GrowReferencesOperation{References: []SegmentReference{{ReferencingShard: 2, Bytes: 9}}}) {
+	for _, sample := range append(slices.Concat(listSampleOperations(), listCheckpointOperations(), listSlideIndexOperations(), listRetainedBlockOperations()), &InheritBudgetOperation{SealedLiveBytes: 9000}, &GrowReferencesOperation{References: []SegmentReference{{ReferencingShard: 2, Bytes: 9}}}) {
 		encoded := sample.Append(nil)
 		sampleCounts[encoded[0]]++
 		recorded := golden.Check(t, fmt.Sprintf("operation-%d-%d", encoded[0], sampleCounts[encoded[0]]), encoded)

@@ -70,7 +70,7 @@ type WriteOperation struct {
 	SliceEnd []byte
 	// DeletedBlocks has the last keys of blocks of one slide, all of whose tiles are deleted. It needs feature level 3.
 	DeletedBlocks []tile.RoutingKey
-	// Versioning is nil unless the bucket has an undelete period. DeletedBlocks is then empty.
+	// Versioning is nil unless the bucket has an undelete period. DeletedBlocks are then retained.
 	Versioning *Versioning
 	// IsDetached means that nothing refers to the request's body once the write is submitted.
 	IsDetached bool

@@ -47,6 +47,8 @@ const (
 	feedKind             = 95
 	versionedWriteKind   = 110
 	removeVersionsKind   = 111
+	blockRestoreKind     = 112
+	removeBlocksKind     = 113
 	transferBudgetKind   = 120
 )
 
@@ -71,6 +73,10 @@ func ReadOperation(reader *wire.Reader) Operation {
 		return readSlideDeleteOperation(reader)
 	case versionedWriteKind:
 		return readVersionedWrite(reader)
+	case blockRestoreKind:
+		return readBlockRestore(reader)
+	case removeBlocksKind:
+		return &RemoveBlocksOperation{Keys: codec.ReadRoutingKeys(reader), Time: int64(reader.Uvarint())}
 	case removeVersionsKind:
 		return readRemoveVersionsOperation(reader)
 	case relocateKind:

@@ -13,7 +13,7 @@ import (
 
 // This file has the operations that turn entries into blocks of a slide index, and back. They need feature level 3.
 
-// IndexTotals sums up the slide indexes of a shard.
+// IndexTotals sums up the slide indexes of a shard, with the retained blocks.
 type IndexTotals struct {
 	// TileCount is the live tiles, and Bytes the sum of tileindex.Block.GetStoredSize.
 	TileCount, BlockCount, Bytes int64
@@ -31,6 +31,9 @@ func readIndexTotals(reader *wire.Reader) IndexTotals {
 func (t Totals) CountTileRecords() int64 {
 	return t.TileCount - t.Indexed.TileCount + 2*t.Indexed.BlockCount
 }
+
+// CountLiveIndexedTiles returns the indexed tiles that are no versions.
+func (t Totals) CountLiveIndexedTiles() int64 { return t.Indexed.TileCount - t.Versions.IndexedCount }
 
 // IndexOperation replaces entries by blocks. It skips a block unless that gives exactly the current entries of its keys.
 type IndexOperation struct {
@@ -98,7 +101,7 @@ func (o *ExpandOperation) apply(c *applyContext) WriteResult {
 	for index, target := range o.targets {
 		expanded, current := o.Records[index].Entry, &target.Entry
 		if target.Exists && current.IsIndexed() && current.Location == expanded.Location &&
-			current.Info.Size == expanded.Info.Size {
+			current.Info.Size == expanded.Info.Size && target.Version == o.Records[index].Version {
 			blockEffects{c}.removeTile(current)
 			c.markVacated(current.GetPage().Segment)
 			c.update.GetBlocks().ConvertEntry(target, expanded)
@@ -107,7 +110,7 @@ func (o *ExpandOperation) apply(c *applyContext) WriteResult {
 	return WriteResult{}
 }
 
-// PageMove moves the page of the block that ends at LastKey, if that is still Source.
+// PageMove moves the page of the block whose key is LastKey, if that is still Source.
 type PageMove struct {
 	LastKey tile.RoutingKey
 	Source  tileindex.PageRef

@@ -19,7 +19,12 @@ func (e blockEffects) countBlock(block *tileindex.Block, sign int) {
 	totals.TileCount += int64(sign * block.CountLiveTiles())
 	totals.BlockCount += int64(sign)
 	totals.Bytes += int64(sign * block.GetStoredSize())
-	e.countPage(block.Page, sign)
+	if block.IsRetained() {
+		e.c.totals.Versions.BlockBytes += int64(sign * block.GetStoredSize())
+	}
+	if block.Version.Kind != tileindex.VersionGap {
+		e.countPage(block.Page, sign)
+	}
 }
 
 func (e blockEffects) countPage(page tileindex.PageRef, sign int) {
@@ -53,28 +58,39 @@ func requestBlocks(update *tileindex.Update, lastKeys []tile.RoutingKey) {
 	}
 }
 
-// removeBlock removes all tiles of the block that ends at lastKey, if there is one, and returns their number.
-func (e blockEffects) removeBlock(lastKey tile.RoutingKey, stamp tileindex.Stamp) int {
+// countWholeBlock adds (sign 1) or subtracts (sign -1) a block with its tiles. named is the update's records among those.
+func (e blockEffects) countWholeBlock(block *tileindex.LoadedBlock, named []tileindex.Record, sign int) {
+	c, factor, totals := e.c, int64(sign), block.SumTiles(tileindex.AllKeys)
+	// Apply counts the named tiles.
+	c.usage.addRecords(named, -factor)
+	c.usage.addBlock(block, factor)
+	if block.IsRetained() {
+		c.totals.Versions.addRecords(named, -factor)
+		c.totals.Versions.addBlock(&block.Block, totals, factor)
+	}
+	c.totals.TileCount += factor * totals.TileCount
+	c.totals.LiveBytes += factor * totals.Bytes
+	c.checkpoints.UrgentIndex = c.checkpoints.entryIndex
+	for id, liveBytes := range block.VisitSegments {
+		c.updateSegment(id, sign*liveBytes)
+	}
+	e.countBlock(&block.Block, sign)
+}
+
+// removeBlock removes all tiles of the block with key, if there is one, and returns their number.
+func (e blockEffects) removeBlock(key tile.RoutingKey, stamp tileindex.Stamp) int {
 	c := e.c
-	block, named := c.update.GetBlocks().RemoveBlock(lastKey, stamp)
+	block, named := c.update.GetBlocks().RemoveBlock(key, stamp)
 	if block == nil {
 		return 0
 	}
-	// Apply has subtracted the named tiles from the usage already.
-	c.usage.addRecords(named, 1)
-	c.usage.subtractBlock(block)
-	totals := block.SumTiles(tileindex.AllKeys)
-	c.totals.TileCount -= totals.TileCount
-	c.totals.LiveBytes -= totals.Bytes
-	c.checkpoints.UrgentIndex = c.checkpoints.entryIndex
-	for id, liveBytes := range block.VisitSegments {
-		c.updateSegment(id, -liveBytes)
+	e.countWholeBlock(block, named, -1)
+	for id := range block.VisitSegments {
 		c.noteRemovedMember(id, false)
 	}
-	e.countBlock(&block.Block, -1)
 	c.noteRemovedMember(block.Page.Segment, false)
 	c.applied.RemovedBlocks = append(c.applied.RemovedBlocks, block)
-	return int(totals.TileCount)
+	return block.CountLiveTiles()
 }
 
 // deleteBlocks applies WriteOperation.DeletedBlocks, and returns the number of deleted tiles.
@@ -90,7 +106,12 @@ func (e blockEffects) deleteBlocks(lastKeys []tile.RoutingKey, stamp tileindex.S
 
 func readSlideDeleteOperation(reader *wire.Reader) *WriteOperation {
 	lastKeys := codec.ReadRoutingKeys(reader)
-	write := readWriteOperation(reader, reader.Byte())
+	var write *WriteOperation
+	if kind := reader.Byte(); kind == versionedWriteKind {
+		write = readVersionedWrite(reader)
+	} else {
+		write = readWriteOperation(reader, kind)
+	}
 	write.DeletedBlocks = lastKeys
 	return write
 }

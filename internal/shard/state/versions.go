@@ -20,8 +20,10 @@ const fixedVersionSize = 64
 type VersionTotals struct {
 	// Count is all versions, TileCount the retained tiles, and Bytes their size. A large object has its whole size.
 	Count, TileCount, Bytes int64
-	// EntryBytes is about the uncompressed size of the records of the retained tiles.
+	// EntryBytes is about the uncompressed size of the records of the retained tiles that are not indexed.
 	EntryBytes int64
+	// IndexedCount and BlockBytes are the part of IndexTotals.TileCount and IndexTotals.Bytes that is in retained blocks.
+	IndexedCount, BlockBytes int64
 }
 
 // addRecords is called with sign -1 before the operations change records, and with 1 afterwards.
@@ -31,24 +33,43 @@ func (t *VersionTotals) addRecords(records []tileindex.Record, sign int64) {
 			t.Count += sign
 			if record.Version.Kind == tileindex.VersionTile {
 				t.TileCount, t.Bytes = t.TileCount+sign, t.Bytes+sign*int64(record.Entry.Info.GetObjectSize())
+			}
+			if record.Entry.IsIndexed() {
+				t.IndexedCount += sign
+			} else if record.Version.Kind == tileindex.VersionTile {
 				t.EntryBytes += sign * int64(fixedVersionSize+len(record.Key)+len(record.Entry.Info.Attributes))
 			}
 		}
 	}
 }
 
+// addBlock adds (sign 1) or subtracts (sign -1) the versions of a retained block, whose tiles have totals.
+func (t *VersionTotals) addBlock(block *tileindex.Block, totals tileindex.TileTotals, sign int64) {
+	t.Count, t.IndexedCount = t.Count+sign*totals.TileCount, t.IndexedCount+sign*totals.TileCount
+	if block.Version.Kind == tileindex.VersionTile {
+		t.TileCount, t.Bytes = t.TileCount+sign*totals.TileCount, t.Bytes+sign*totals.Bytes
+	}
+}
+
 func (t VersionTotals) append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, t.Count), t.TileCount)
-	return wire.AppendUvarint(wire.AppendUvarint(buffer, t.Bytes), t.EntryBytes)
+	if buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, t.Bytes), t.EntryBytes); t.IndexedCount > 0 {
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, t.IndexedCount), t.BlockBytes)
+	}
+	return buffer
 }
 
 func readVersionTotals(reader *wire.Reader) VersionTotals {
-	return VersionTotals{int64(reader.Uvarint()), int64(reader.Uvarint()), int64(reader.Uvarint()), int64(reader.Uvarint())}
+	totals := VersionTotals{Count: int64(reader.Uvarint()), TileCount: int64(reader.Uvarint()), Bytes: int64(reader.Uvarint()), EntryBytes: int64(reader.Uvarint())}
+	if reader.Len() > 0 {
+		totals.IndexedCount, totals.BlockBytes = int64(reader.Uvarint()), int64(reader.Uvarint())
+	}
+	return totals
 }
 
 // Versioning is the part of a WriteOperation to a bucket with an undelete period.
 type Versioning struct {
-	// ID starts the ID of each mutation's version. It is above those of all earlier writes of the same keys.
+	// ID starts the ID of each mutation's version, and is that of the deleted blocks. It is above those of all earlier writes of the same keys.
 	ID string
 	// ClockError is the milliseconds by which the ModifiedAt of the write is after its likely time.
 	ClockError int64
@@ -57,12 +78,18 @@ type Versioning struct {
 	// Holders is empty unless the write is a restore, whose puts bring no content. It then has the ID of the version
 	// with the content of each mutation, which is empty for a delete and for the live tile.
 	Holders []string
+	// RestoredBlocks has the keys of retained blocks that become live again. The write has a put for each of their tiles, whose
+	// version is the last of its key. No live block overlaps them.
+	RestoredBlocks []tile.RoutingKey
 
 	// versions and holders have the records of the mutations, or nil.
 	versions, holders []*tileindex.Record
 }
 
 func (v *Versioning) append(buffer []byte) []byte {
+	if len(v.RestoredBlocks) > 0 {
+		buffer = codec.AppendRoutingKeys(append(buffer, blockRestoreKind), v.RestoredBlocks)
+	}
 	buffer = wire.AppendUvarint(wire.AppendBytes(append(buffer, versionedWriteKind), v.ID), v.ClockError)
 	buffer = wire.AppendUvarint(wire.AppendBool(buffer, v.CompletesNoSlide), len(v.Holders))
 	previous := ""
@@ -97,6 +124,7 @@ func (v *Versioning) getVersionID(index int) string {
 // requestVersions is the part of loadRecords for a write that has a Versioning.
 func (o *WriteOperation) requestVersions(update *tileindex.Update) {
 	v := o.Versioning
+	requestBlocks(update, v.RestoredBlocks)
 	v.versions, v.holders = make([]*tileindex.Record, len(o.Mutations)), make([]*tileindex.Record, len(v.Holders))
 	for index := range o.Mutations {
 		if o.IsInsert && !o.Mutations[index].IsBackdated && v.ClockError == 0 {
@@ -116,7 +144,7 @@ func (o *WriteOperation) checkMutation(index int) protocol.Outcome {
 		// An expiry or a purge may have removed the holder since the leader read it.
 		switch holder, target := o.Versioning.holders[index], o.Records[index]; {
 		case holder == nil && (!target.Exists || target.Entry.IsIndexed()),
-			holder != nil && (!holder.Exists || holder.Version.Kind != tileindex.VersionTile):
+			holder != nil && (!holder.Exists || holder.Version.Kind != tileindex.VersionTile || holder.Entry.IsIndexed()):
 			return protocol.OutcomeNotFound
 		}
 	}

@@ -20,17 +20,33 @@ const maxEncodedTileCount = 1 << 14
 
 // Block is the small record of a block, which has all that can change. A value is immutable.
 type Block struct {
-	// FirstKey and LastKey are in one locality. LastKey identifies the block.
+	// FirstKey and LastKey are the keys of tiles in one locality.
 	FirstKey, LastKey tile.RoutingKey
 	// TileCount includes the removed tiles, and so do the bounds of the tiles' times.
 	TileCount          int
 	OldestAt, NewestAt int64
 	Page               PageRef
+	// VersionID is empty unless the block is retained. Its tiles are then versions with that ID and Version.
+	VersionID string
+	Version   Version
 
 	bodySize     int
 	bodyChecksum uint32
 	// removed has a bit for each ordinal that is deleted, or has an entry again. It omits the last zero bytes.
 	removed string
+}
+
+// GetKey returns the key that identifies the block: that of the record of its last tile.
+func (b *Block) GetKey() tile.RoutingKey { return b.getRecordKey(b.LastKey) }
+
+// IsRetained reports whether the tiles of the block are versions.
+func (b *Block) IsRetained() bool { return b.VersionID != "" }
+
+func (b *Block) getRecordKey(tileKey tile.RoutingKey) tile.RoutingKey {
+	if b.IsRetained() {
+		return tile.NewVersionKey(tileKey, b.VersionID)
+	}
+	return tileKey
 }
 
 // GetRange returns the smallest range with all keys of the block.
@@ -62,18 +78,26 @@ func (b *Block) removeTile(ordinal int) {
 	b.removed = string(removed)
 }
 
-// appendFields appends all but LastKey.
+// appendFields appends all that GetKey lacks.
 func (b *Block) appendFields(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendKey(buffer, b.LastKey, b.FirstKey), b.TileCount)
 	buffer = b.Page.Append(wire.AppendUvarint(wire.AppendUvarint(buffer, b.OldestAt), b.NewestAt-b.OldestAt))
-	return wire.AppendBytes(wire.AppendUint32(wire.AppendUvarint(buffer, b.bodySize), b.bodyChecksum), b.removed)
+	buffer = wire.AppendBytes(wire.AppendUint32(wire.AppendUvarint(buffer, b.bodySize), b.bodyChecksum), b.removed)
+	if b.IsRetained() {
+		buffer = b.Version.append(buffer)
+	}
+	return buffer
 }
 
-func readBlock(reader *wire.Reader, lastKey tile.RoutingKey) Block {
-	b := Block{LastKey: lastKey, FirstKey: tile.RoutingKey(reader.Key(string(lastKey)))}
+func readBlock(reader *wire.Reader, key tile.RoutingKey) Block {
+	lastKey, versionID := key.SplitVersion()
+	b := Block{LastKey: lastKey, VersionID: versionID, FirstKey: tile.RoutingKey(reader.Key(string(lastKey)))}
 	b.TileCount, b.OldestAt = reader.Int(maxEncodedTileCount), int64(reader.Uvarint())
 	b.NewestAt, b.Page = b.OldestAt+int64(reader.Uvarint()), ReadPageRef(reader)
 	b.bodySize, b.bodyChecksum, b.removed = int(reader.Uvarint()), reader.Uint32(), reader.Text()
+	if b.IsRetained() {
+		b.Version = readVersion(reader)
+	}
 	return b
 }
 
@@ -86,7 +110,7 @@ type LoadedBlock struct {
 
 // Append appends the encoding of the block in the log.
 func (b *LoadedBlock) Append(buffer []byte) []byte {
-	return append(b.appendFields(wire.AppendBytes(buffer, b.LastKey)), b.encodedBody...)
+	return append(b.appendFields(wire.AppendBytes(buffer, b.GetKey())), b.encodedBody...)
 }
 
 // EncodeRecords returns the values of the block's two stored records.
@@ -105,11 +129,11 @@ func ReadLoadedBlock(reader *wire.Reader) *LoadedBlock {
 	return b
 }
 
-// VisitEntries yields the live tiles in key order.
+// VisitEntries yields the live tiles in key order. Those of a retained block have version keys.
 func (b *LoadedBlock) VisitEntries(yield func(tile.RoutingKey, Entry) bool) {
 	block := new(b.Block)
 	for _, ordered := range b.body.getKeys() {
-		if b.isLive(ordered.ordinal) && !yield(ordered.key, b.body.getEntry(block, ordered.ordinal)) {
+		if b.isLive(ordered.ordinal) && !yield(b.getRecordKey(ordered.key), b.body.getEntry(block, ordered.ordinal)) {
 			return
 		}
 	}
@@ -117,6 +141,9 @@ func (b *LoadedBlock) VisitEntries(yield func(tile.RoutingKey, Entry) bool) {
 
 // VisitSegments yields each segment that has live tiles of the block, with their size. That omits the listing table.
 func (b *LoadedBlock) VisitSegments(yield func(id chunkstore.SegmentID, liveBytes int) bool) {
+	if b.Version.Kind == VersionGap {
+		return
+	}
 	sizes := make([]int, len(b.body.segments))
 	for ordinal := range b.body.tiles {
 		if b.isLive(ordinal) {
@@ -134,8 +161,11 @@ func (b *LoadedBlock) VisitSegments(yield func(id chunkstore.SegmentID, liveByte
 func (b *LoadedBlock) SumTiles(keys tile.Range) TileTotals {
 	totals := TileTotals{OldestAt: b.OldestAt, NewestAt: b.NewestAt}
 	addTile := func(ordinal int) {
-		if b.isLive(ordinal) {
-			totals.TileCount, totals.Bytes = totals.TileCount+1, totals.Bytes+int64(b.body.tiles[ordinal].size)
+		if !b.isLive(ordinal) {
+			return
+		}
+		if totals.TileCount++; b.Version.Kind != VersionGap {
+			totals.Bytes += int64(b.body.tiles[ordinal].size)
 		}
 	}
 	if keys.Contains(b.FirstKey) && keys.Contains(b.LastKey) {
@@ -162,6 +192,9 @@ func (b *LoadedBlock) HasRemovedKey(matches func(tile.RoutingKey) bool) bool {
 // IsIndexed reports that the entry is from a block, and lacks the details. Of its Info only Size is set then, and
 // ModifiedAt is an upper bound. ParsePage and ParseTrailer return the whole entry.
 func (e *Entry) IsIndexed() bool { return e.block != nil }
+
+// GetBlock returns the block of an indexed tile, and otherwise nil.
+func (e *Entry) GetBlock() *Block { return e.block }
 
 // GetOldestAt returns a lower bound of the tile's ModifiedAt.
 func (e *Entry) GetOldestAt() int64 {

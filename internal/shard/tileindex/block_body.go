@@ -146,6 +146,9 @@ func decodeBody(block *Block, encoded []byte) (*blockBody, error) {
 
 // getEntry returns an entry without details.
 func (b *blockBody) getEntry(block *Block, ordinal int) Entry {
+	if block.Version.Kind == VersionGap {
+		return Entry{block: block, ordinal: ordinal}
+	}
 	decoded := &b.tiles[ordinal]
 	entry := Entry{
 		Location: Location{Segment: b.segments[decoded.segmentIndex], Offset: int(decoded.offset), Trailer: decoded.trailer},

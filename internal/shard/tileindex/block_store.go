@@ -23,6 +23,14 @@ func getBlockKey(id clustermap.ShardID, kind byte, lastKey tile.RoutingKey) []by
 	return append(codec.GetRecordKey(id, kind), lastKey...)
 }
 
+// getBlockKinds returns the kinds of the two records of the block with key.
+func getBlockKinds(key tile.RoutingKey) (recordKind, bodyKind byte) {
+	if key.IsVersion() {
+		return codec.RetainedBlockRecordKind, codec.RetainedBodyRecordKind
+	}
+	return codec.BlockRecordKind, codec.BlockBodyRecordKind
+}
+
 // blockStore reads the blocks of the state that a Reader has. It opens its iterator at its first use.
 type blockStore struct {
 	id clustermap.ShardID
@@ -153,24 +161,45 @@ func (r *Reader) VisitBlocks(yield func(*Block) bool) {
 	}
 }
 
-// LoadBlock returns the block that ends at lastKey, or nil.
-func (r *Reader) LoadBlock(lastKey tile.RoutingKey) *LoadedBlock {
-	block := r.blocks.seekBlock(lastKey)
-	if block == nil || block.LastKey != lastKey || r.blocks.getBody() == nil {
+// GetBlock returns the live or retained block with key, or nil.
+func (r *Reader) GetBlock(key tile.RoutingKey) *Block {
+	if key.IsVersion() {
+		if found := r.retained.findBlock(key); found != nil && found.GetKey() == key {
+			return &found.Block
+		}
+	} else if block := r.blocks.seekBlock(key); block != nil && block.LastKey == key {
+		return block
+	}
+	return nil
+}
+
+// LoadBlock is GetBlock with the body.
+func (r *Reader) LoadBlock(key tile.RoutingKey) *LoadedBlock {
+	block := r.GetBlock(key)
+	if block != nil && block.IsRetained() {
+		if found := r.retained.findBlock(key); r.retained.loadBody(found) {
+			return new(*found)
+		}
+		return nil
+	} else if block == nil || r.blocks.getBody() == nil {
 		return nil
 	}
 	return &LoadedBlock{Block: *block, body: r.blocks.body, encodedBody: bytes.Clone(r.blocks.readBody())}
 }
 
-// IgnoreIndexedTiles makes Seek and Next visit only the keys that have records of their own.
+// IgnoreIndexedTiles makes Seek, Next and VisitVersions visit only the keys that have records of their own.
 func (r *Reader) IgnoreIndexedTiles() { r.ignoresIndexedTiles = true }
 
-// IsBlockRecord reports whether the record is of either kind of a block.
+// IsBlockRecord reports whether the record is of either kind of a live or retained block.
 func (s StoredRecord) IsBlockRecord() bool {
-	return s.Key[0] == codec.BlockRecordKind || s.Key[0] == codec.BlockBodyRecordKind
+	switch s.Key[0] {
+	case codec.BlockRecordKind, codec.BlockBodyRecordKind, codec.RetainedBlockRecordKind, codec.RetainedBodyRecordKind:
+		return true
+	}
+	return false
 }
 
 // GetBlockLocality requires IsBlockRecord.
 func (s StoredRecord) GetBlockLocality() tile.RoutingKey {
-	return tile.RoutingKey(s.Key[1:]).GetLocality()
+	return tile.RoutingKey(s.Key[1:]).GetTileKey().GetLocality()
 }

@@ -5,18 +5,17 @@ import (
 	"slices"
 
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/storage/kv"
 )
 
 // BlockUpdate is the part of an Update that changes blocks.
 type BlockUpdate struct {
 	update *Update
-	// needsBody has the last keys of the requested blocks.
+	// needsBody has the keys of the requested blocks.
 	needsBody map[tile.RoutingKey]bool
 	// loaded has those blocks that exist, and those of the update's records. Only the requested ones have bodies.
 	loaded map[tile.RoutingKey]*LoadedBlock
-	// hasNewBody has the last keys of the changed blocks.
+	// hasNewBody has the keys of the changed blocks.
 	hasNewBody map[tile.RoutingKey]bool
 	// mayRemoveBlocks means that needsBody is true for a block.
 	mayRemoveBlocks bool
@@ -35,9 +34,9 @@ func (u *Update) GetBlocks() *BlockUpdate {
 	return u.blocks
 }
 
-// Request has Update.Load read the block that ends at lastKey. RemoveBlock needs its body.
-func (b *BlockUpdate) Request(lastKey tile.RoutingKey, needsBody bool) {
-	b.needsBody[lastKey], b.mayRemoveBlocks = b.needsBody[lastKey] || needsBody, b.mayRemoveBlocks || needsBody
+// Request has Update.Load read the block with key. RemoveBlock needs its body.
+func (b *BlockUpdate) Request(key tile.RoutingKey, needsBody bool) {
+	b.needsBody[key], b.mayRemoveBlocks = b.needsBody[key] || needsBody, b.mayRemoveBlocks || needsBody
 }
 
 // RequestTiles returns the records that Update.Load sets for the live tiles of block, in key order.
@@ -51,40 +50,40 @@ func (b *BlockUpdate) RequestTiles(block *LoadedBlock) []*Record {
 }
 
 // addRecordBlock takes the block of a loaded record. A prefetched record has an earlier state of it.
-func (b *BlockUpdate) addRecordBlock(index *Reader, lastKey tile.RoutingKey) {
-	if b.loaded[lastKey] != nil {
+func (b *BlockUpdate) addRecordBlock(index *Reader, key tile.RoutingKey) {
+	if b.loaded[key] != nil {
 		return
 	}
-	if block := index.FindBlock(lastKey); block != nil && block.LastKey == lastKey {
-		b.loaded[lastKey] = &LoadedBlock{Block: *block}
+	if block := index.GetBlock(key); block != nil {
+		b.loaded[key] = &LoadedBlock{Block: *block}
 	}
 }
 
 func (b *BlockUpdate) loadRequested(index *Reader) {
-	for _, lastKey := range slices.Sorted(maps.Keys(b.needsBody)) {
-		if !b.needsBody[lastKey] {
-			b.addRecordBlock(index, lastKey)
-		} else if block := index.LoadBlock(lastKey); block != nil {
-			b.loaded[lastKey] = block
+	for _, key := range slices.Sorted(maps.Keys(b.needsBody)) {
+		if !b.needsBody[key] {
+			b.addRecordBlock(index, key)
+		} else if block := index.LoadBlock(key); block != nil {
+			b.loaded[key] = block
 		}
 	}
 }
 
-func (b *BlockUpdate) markChanged(lastKey tile.RoutingKey) {
-	if !b.hasNewBody[lastKey] {
-		b.hasNewBody[lastKey] = false
+func (b *BlockUpdate) markChanged(key tile.RoutingKey) {
+	if !b.hasNewBody[key] {
+		b.hasNewBody[key] = false
 	}
 }
 
 // AddBlock makes targets, which are from RequestTiles, the tiles of block. Each has the same tile already, or none
 // in the import of a split.
 func (b *BlockUpdate) AddBlock(block *LoadedBlock, targets []*Record) {
-	b.loaded[block.LastKey], b.hasNewBody[block.LastKey] = new(*block), true
+	b.loaded[block.GetKey()], b.hasNewBody[block.GetKey()] = new(*block), true
 	for _, entry := range block.VisitEntries {
 		if target := targets[0]; target.Exists {
 			b.ConvertEntry(target, entry)
 		} else {
-			target.Entry, target.Exists = entry, true
+			target.Entry, target.Version, target.Exists = entry, block.Version, true
 			b.update.NoteChange(target, Stamp{}, false)
 		}
 		targets = targets[1:]
@@ -102,48 +101,51 @@ func (b *BlockUpdate) ConvertEntry(target *Record, entry Entry) {
 // RemoveTile removes the indexed tile of entry from its block. If that was the last, it removes and returns the block.
 // Afterwards entry has the current page, which may have moved since it was read.
 func (b *BlockUpdate) RemoveTile(entry *Entry) (emptied *Block) {
-	block := b.loaded[entry.block.LastKey]
+	key := entry.block.GetKey()
+	block := b.loaded[key]
 	if entry.block.Page != block.Page {
 		entry.block = new(block.Block)
 	}
 	block.removeTile(entry.ordinal)
-	b.markChanged(block.LastKey)
+	b.markChanged(key)
 	if block.CountLiveTiles() > 0 {
 		return nil
 	}
-	delete(b.loaded, block.LastKey)
+	delete(b.loaded, key)
 	return &block.Block
 }
 
-// MovePage reports whether the block that ends at lastKey had the page source, which it replaces by target.
-func (b *BlockUpdate) MovePage(lastKey tile.RoutingKey, source, target PageRef) bool {
-	block := b.loaded[lastKey]
+// MovePage reports whether the block with key had the page source, which it replaces by target.
+func (b *BlockUpdate) MovePage(key tile.RoutingKey, source, target PageRef) bool {
+	block := b.loaded[key]
 	if block == nil || block.Page != source {
 		return false
 	}
 	block.Page, b.changesUnnamedKeys = target, true
-	b.markChanged(lastKey)
+	b.markChanged(key)
 	return true
 }
 
-// RemoveBlock deletes all tiles of the block that ends at lastKey, and returns it, or nil if there is none. It also
+// RemoveBlock deletes all tiles of the block with key, and returns it, or nil if there is none. It also
 // returns those of the update's records that it had, as they were. stamp is zero if a split drops the block.
-func (b *BlockUpdate) RemoveBlock(lastKey tile.RoutingKey, stamp Stamp) (block *LoadedBlock, named []Record) {
-	if block = b.loaded[lastKey]; block == nil {
+func (b *BlockUpdate) RemoveBlock(key tile.RoutingKey, stamp Stamp) (block *LoadedBlock, named []Record) {
+	if block = b.loaded[key]; block == nil {
 		return nil, nil
 	}
-	delete(b.loaded, lastKey)
-	b.markChanged(lastKey)
-	b.changesUnnamedKeys = true
-	records := b.update.records
-	for index := searchRecords(records, block.FirstKey); index < len(records) && records[index].Key <= lastKey; index++ {
-		if record := &records[index]; record.Exists && record.Entry.IsIndexed() {
+	delete(b.loaded, key)
+	b.markChanged(key)
+	records := b.findRecords(&block.Block)
+	for index := range records {
+		if record := &records[index]; record.Exists && record.Entry.IsIndexed() && record.Entry.block.VersionID == block.VersionID {
 			named = append(named, *record)
 			record.Exists = false
 			b.update.queueAction(func(*SlideTable) { record.counted = TileTotals{} })
 		}
 	}
-	b.update.queueAction(func(t *SlideTable) { t.removeBlock(block, stamp) })
+	if !block.IsRetained() {
+		b.changesUnnamedKeys = true
+		b.update.queueAction(func(t *SlideTable) { t.removeBlock(block, stamp) })
+	}
 	return block, named
 }
 
@@ -173,17 +175,18 @@ func (t *SlideTable) isRemoved(entry *Entry) bool {
 
 func (b *BlockUpdate) write(batch kv.Batch) {
 	id := b.update.index.id
-	for _, lastKey := range slices.Sorted(maps.Keys(b.hasNewBody)) {
-		key, bodyKey := getBlockKey(id, codec.BlockRecordKind, lastKey), getBlockKey(id, codec.BlockBodyRecordKind, lastKey)
-		block := b.loaded[lastKey]
+	for _, key := range slices.Sorted(maps.Keys(b.hasNewBody)) {
+		recordKind, bodyKind := getBlockKinds(key)
+		recordKey, bodyKey := getBlockKey(id, recordKind, key), getBlockKey(id, bodyKind, key)
+		block := b.loaded[key]
 		if block == nil {
-			batch.Delete(key)
+			batch.Delete(recordKey)
 			batch.Delete(bodyKey)
 			continue
 		}
 		record, body := block.EncodeRecords()
-		batch.Set(key, record)
-		if b.hasNewBody[lastKey] {
+		batch.Set(recordKey, record)
+		if b.hasNewBody[key] {
 			batch.Set(bodyKey, body)
 		}
 	}

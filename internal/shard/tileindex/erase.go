@@ -16,6 +16,8 @@ func GetErasePattern(id clustermap.ShardID, keys tile.PrefixSet) *kv.KeyPattern 
 	groupLength := codec.RecordKeyPrefixLength + len(tile.NewRoutingKey("", "").GetHashPrefix())
 	blocks := &kv.KeyPattern{Span: getBlockSpan(id), GroupLength: groupLength, Prefixes: keys}
 	blocks.Following = &kv.KeyPattern{Span: getVersionSpan(id, AllKeys), GroupLength: groupLength, Prefixes: keys.ToVersionPrefixes()}
+	retained := &kv.KeyPattern{Span: getRetainedSpan(id), GroupLength: groupLength, Prefixes: blocks.Following.Prefixes}
+	blocks.Following.Following = retained
 	// Any block of the locality in which a prefix ends may have selected keys.
 	for _, prefix := range keys {
 		bucket, key := (tile.NewRoutingKey("", "").GetHashPrefix() + tile.RoutingKey(prefix)).Split()
@@ -23,9 +25,14 @@ func GetErasePattern(id clustermap.ShardID, keys tile.PrefixSet) *kv.KeyPattern 
 		for _, kind := range [...]byte{codec.BlockRecordKind, codec.BlockBodyRecordKind} {
 			blocks.Groups = append(blocks.Groups, getBlockKey(id, kind, hash))
 		}
+		for _, kind := range [...]byte{codec.RetainedBlockRecordKind, codec.RetainedBodyRecordKind} {
+			retained.Groups = append(retained.Groups, getBlockKey(id, kind, hash))
+		}
 	}
-	slices.SortFunc(blocks.Groups, bytes.Compare)
-	blocks.Groups = slices.CompactFunc(blocks.Groups, bytes.Equal)
+	for _, pattern := range [...]*kv.KeyPattern{blocks, retained} {
+		slices.SortFunc(pattern.Groups, bytes.Compare)
+		pattern.Groups = slices.CompactFunc(pattern.Groups, bytes.Equal)
+	}
 	return &kv.KeyPattern{
 		Span: getIndexSpan(id, AllKeys), GroupLength: groupLength, Prefixes: keys, Excluded: getHistorySpan(id),
 		Following: blocks,

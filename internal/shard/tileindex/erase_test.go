@@ -42,6 +42,22 @@ func TestErasePatternFindsDeletedEntriesAndCatalogRecords(t *testing.T) {
 	}
 }
 
+func TestErasePatternFindsDeletedVersionsAndRetainedBlocks(t *testing.T) {
+	const name = "q7ZxK3vW9pLm"
+	for _, kind := range []byte{codec.VersionRecordKind, codec.RetainedBlockRecordKind, codec.RetainedBodyRecordKind} {
+		store, listFiles := openIsolatedStore(t)
+		batch := store.NewBatch()
+		batch.Delete(getBlockKey(1, kind, tile.NewVersionKey(tile.NewRoutingKey("bucket", "study/"+name+"/0/0_0"), NewVersionID(1))))
+		requireNoError(t, batch.Commit())
+		requireNoError(t, store.Compact(codec.GetShardSpan(1), GetErasePattern(1, tile.NewRoutingPrefixSet([]string{"bucket"}, []string{"study/"}))))
+		for _, file := range listFiles("*") {
+			if content, _ := os.ReadFile(file); bytes.Contains(content, []byte(name)) {
+				t.Errorf("after the purge, %s has the name of a record of kind %#x", file, kind)
+			}
+		}
+	}
+}
+
 func TestErasePatternKeepsTheTableOfTheWriteHistory(t *testing.T) {
 	store, listFiles := openIsolatedStore(t)
 	batch := store.NewBatch()

@@ -1,6 +1,8 @@
 package tileindex
 
 import (
+	"iter"
+
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
@@ -64,12 +66,26 @@ func (x Index) Export(keys []tile.RoutingKey, limits ExportLimits) (exported Exp
 	return exported, err
 }
 
-// ExportBlocks returns the first blocks that overlap keys, until they have tileCount tiles.
-func (x Index) ExportBlocks(keys tile.Range, tileCount int) (exported Export, err error) {
+// ExportBlocks returns the first live blocks that overlap keys, until they have tileCount tiles.
+func (x Index) ExportBlocks(keys tile.Range, tileCount int) (Export, error) {
+	return x.exportBlocks(keys, tileCount, func(index *Reader) iter.Seq[*Block] { return index.VisitBlocks })
+}
+
+// ExportRetainedBlocks is ExportBlocks for the retained blocks whose keys are above after.
+func (x Index) ExportRetainedBlocks(keys tile.Range, after tile.RoutingKey, tileCount int) (Export, error) {
+	keys.Start = max(keys.Start, after.GetTileKey())
+	return x.exportBlocks(keys, tileCount, func(index *Reader) iter.Seq[*Block] {
+		return func(yield func(*Block) bool) {
+			index.VisitRetainedBlocks(keys)(func(block *Block) bool { return block.GetKey() <= after || yield(block) })
+		}
+	})
+}
+
+func (x Index) exportBlocks(keys tile.Range, tileCount int, visitBlocks func(*Reader) iter.Seq[*Block]) (exported Export, err error) {
 	err = x.Read(keys, func(index *Reader) {
-		for block := range index.VisitBlocks {
-			exported.Blocks = append(exported.Blocks, index.LoadBlock(block.LastKey))
-			exported.Records = append(exported.Records, ExportedRecord{Key: block.LastKey})
+		for block := range visitBlocks(index) {
+			exported.Blocks = append(exported.Blocks, index.LoadBlock(block.GetKey()))
+			exported.Records = append(exported.Records, ExportedRecord{Key: block.GetKey()})
 			if tileCount -= block.TileCount; tileCount <= 0 {
 				return
 			}

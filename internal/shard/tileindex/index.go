@@ -22,6 +22,7 @@ type Reader struct {
 	keys     tile.Range
 	blocks   blockCursor
 	versions versionCursor
+	retained retainedStore
 	// hasRecord means that iterator is at a record. The reader is there too, unless isInBlock.
 	hasRecord, isInBlock bool
 	ignoresIndexedTiles  bool
@@ -58,12 +59,14 @@ func ReadStore(store kv.Reader, id clustermap.ShardID, keys tile.Range, read fun
 func newReader(id clustermap.ShardID, iterator kv.Iterator, keys tile.Range) *Reader {
 	return &Reader{
 		id: id, iterator: iterator, key: codec.GetRecordKey(id, codec.IndexRecordKind), keys: keys,
-		blocks: blockCursor{blockStore: blockStore{id: id, source: iterator}},
+		blocks: blockCursor{blockStore: blockStore{id: id, source: iterator}}, retained: retainedStore{id: id, source: iterator},
 	}
 }
 
 // close leaves the iterator of newReader open.
-func (r *Reader) close() error { return errors.Join(r.err, r.blocks.close(), r.versions.close()) }
+func (r *Reader) close() error {
+	return errors.Join(r.err, r.blocks.close(), r.versions.close(), r.retained.close())
+}
 
 func (r *Reader) setRange(keys tile.Range) {
 	r.keys = keys
@@ -156,7 +159,7 @@ func GetLocalityRange(locality tile.RoutingKey) tile.Range {
 func (x Index) IsolateLocalities(localities []tile.RoutingKey, isLarge bool) {
 	var spans []kv.Span
 	if isLarge {
-		spans = append(spans, getIndexSpan(x.id, AllKeys), getHistorySpan(x.id), getBlockSpan(x.id))
+		spans = append(spans, getIndexSpan(x.id, AllKeys), getHistorySpan(x.id), getBlockSpan(x.id), getRetainedSpan(x.id))
 	}
 	for _, locality := range localities {
 		spans = append(spans, getIndexSpan(x.id, GetLocalityRange(locality)))

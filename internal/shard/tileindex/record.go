@@ -26,6 +26,8 @@ type Record struct {
 
 	// counted is the record as the SlideTable has seen it so far.
 	counted TileTotals
+	// hadOwnValue means that the store had a record under Key before the update.
+	hadOwnValue bool
 }
 
 // searchRecords returns the index of the first of the sorted records that is not below key.

@@ -66,9 +66,9 @@ func (u *Update) Load(keys tile.Range, findStaged StagedSource) ([]Record, error
 			}
 			u.records = append(u.records, u.loadRecord(index, keys, findStaged, rest[:count]))
 			loaded := &u.records[len(u.records)-1]
-			loaded.counted = loaded.getTotals()
+			loaded.counted, loaded.hadOwnValue = loaded.getTotals(), loaded.Exists && !loaded.Entry.IsIndexed()
 			if loaded.Entry.IsIndexed() {
-				u.GetBlocks().addRecordBlock(index, loaded.Entry.block.LastKey)
+				u.GetBlocks().addRecordBlock(index, loaded.Entry.block.GetKey())
 			}
 			for _, request := range rest[:count] {
 				*request.target = loaded
@@ -131,7 +131,7 @@ func (u *Update) writeRecords(batch kv.Batch) {
 		if stored.Exists && !stored.Entry.IsIndexed() {
 			value = stored.appendValue(value[:0])
 			batch.Set(key, value)
-		} else {
+		} else if stored.hadOwnValue || !stored.Exists {
 			batch.Delete(key)
 		}
 	}

@@ -28,6 +28,8 @@ const (
 	VersionAlias
 	// VersionAbsent precedes a tile whose ModifiedAt is not the time of its creation.
 	VersionAbsent
+	// VersionGap is a delete at AbsentSince that the change has undone. Before that time, the key had its next state.
+	VersionGap
 )
 
 // Version is what a version has beside its Entry.
@@ -40,6 +42,8 @@ type Version struct {
 	IsNextPostdated bool
 	// ContentAfter is set for a VersionAlias. It is the ID of the change after which the live tile had the content.
 	ContentAfter string
+	// AbsentSince is set for a VersionGap, in Unix milliseconds.
+	AbsentSince int64
 }
 
 // NewVersionID returns an ID that sorts like its sequence of numbers.
@@ -56,17 +60,33 @@ func NewVersionID(numbers ...uint64) string {
 
 func (v Version) append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, byte(v.Kind)), v.ChangedAt), v.LatestAt-v.ChangedAt)
-	return wire.AppendBytes(wire.AppendBool(buffer, v.IsNextPostdated), v.ContentAfter)
+	if buffer = wire.AppendBytes(wire.AppendBool(buffer, v.IsNextPostdated), v.ContentAfter); v.Kind == VersionGap {
+		buffer = wire.AppendUvarint(buffer, v.AbsentSince)
+	}
+	return buffer
 }
 
 func readVersion(reader *wire.Reader) Version {
-	version := Version{Kind: VersionKind(reader.Int(int(VersionAbsent))), ChangedAt: int64(reader.Uvarint())}
+	version := Version{Kind: VersionKind(reader.Int(int(VersionGap))), ChangedAt: int64(reader.Uvarint())}
 	version.LatestAt = version.ChangedAt + int64(reader.Uvarint())
 	version.IsNextPostdated, version.ContentAfter = reader.Bool(), reader.Text()
+	if version.Kind == VersionGap {
+		version.AbsentSince = int64(reader.Uvarint())
+	}
 	if version.Kind == 0 {
 		reader.Fail()
 	}
 	return version
+}
+
+// GetLastChangeAt returns the time of the version's last change through asOf, or 0.
+func (v Version) GetLastChangeAt(asOf int64) int64 {
+	for _, changedAt := range [...]int64{v.ChangedAt, v.AbsentSince} {
+		if changedAt <= asOf {
+			return changedAt
+		}
+	}
+	return 0
 }
 
 // IsVersion reports whether the record is a version. It is valid only if the record exists.
@@ -141,10 +161,42 @@ func (r *Reader) VisitVersionsFrom(start tile.RoutingKey, keys tile.Range) iter.
 		if !c.isPositioned || start < c.from || c.current != nil && c.current.Key < start {
 			r.moveVersionCursor(start, c.iterator.SeekGE(storedKey))
 		}
-		for c.current != nil && (end == "" || c.current.Key < end) && yield(c.current) {
-			r.moveVersionCursor(c.current.Key+"\x00", c.iterator.Next())
+		for from := start; ; {
+			stored := c.current
+			if stored != nil && end != "" && stored.Key >= end {
+				stored = nil
+			}
+			next := cmp.Or(r.findIndexedVersion(from, stored, keys), stored)
+			if next == nil || !yield(next) {
+				return
+			}
+			if from = next.Key + "\x00"; next == stored {
+				r.moveVersionCursor(from, c.iterator.Next())
+			}
 		}
 	}
+}
+
+// findIndexedVersion returns the first version of VisitVersionsFrom that is in a retained block, or nil. Unless stored is nil,
+// the result precedes it, and no later block is decoded.
+func (r *Reader) findIndexedVersion(start tile.RoutingKey, stored *Record, keys tile.Range) *Record {
+	if r.ignoresIndexedTiles || r.retained.isEmptyFrom(keys.Start) {
+		return nil
+	}
+	if start.IsVersion() {
+		keys.Start = max(keys.Start, start.GetTileKey())
+	}
+	if stored != nil {
+		keys.End = tile.GetKeyRange(stored.Key.GetTileKey()).End
+	}
+	// The versions of other tiles than the reader's are not visible.
+	if keys.Start = max(keys.Start, r.keys.Start); keys.End == "" || r.keys.End != "" && r.keys.End < keys.End {
+		keys.End = r.keys.End
+	}
+	if found := r.retained.findFirstVersion(start, keys); found != nil && (stored == nil || found.Key < stored.Key) {
+		return found
+	}
+	return nil
 }
 
 // FindVersionedKey returns the first key of a tile in keys that has a version.
@@ -157,59 +209,12 @@ func (r *Reader) FindVersionedKey(keys tile.Range) (key tile.RoutingKey, isFound
 
 func (r *Reader) readVersion(key tile.RoutingKey) Record {
 	c, storedKey := r.openVersions(key)
-	found := Record{Key: key}
 	c.isPositioned = false
-	if value, isFound := c.iterator.Find(storedKey); isFound {
-		r.err = cmp.Or(r.err, found.decodeValue(value))
+	value, isFound := c.iterator.Find(storedKey)
+	if !isFound {
+		return r.retained.readRecord(key)
 	}
+	found := Record{Key: key}
+	r.err = cmp.Or(r.err, found.decodeValue(value))
 	return found
-}
-
-// PastState is the state that a key had at some time.
-type PastState struct {
-	// Exists is false if the key had no tile. Info is then zero.
-	Exists bool
-	Info   tile.Info
-	// Holder is the key of the version that has the content. It is empty if the live tile has it.
-	Holder tile.RoutingKey
-	// Location is that of Holder, if there is one.
-	Location Location
-	// IsLost means that no record has the content.
-	IsLost bool
-}
-
-// ResolveState returns the state of the key of live at the Unix milliseconds asOf. Each change after asOf must have
-// left its version. If live is indexed, the result lacks the details that it takes from live.
-func (r *Reader) ResolveState(live *Record, asOf int64) PastState {
-	// previous is the last change through asOf, and first the state that has followed it.
-	var previous Version
-	first, holder, contentAfter := live, live, ""
-	for version := range r.VisitVersions(tile.GetKeyRange(live.Key)) {
-		if version.Version.ChangedAt <= asOf {
-			previous, first, holder, contentAfter = version.Version, live, live, ""
-			continue
-		}
-		if first == live {
-			first = version
-		}
-		if _, id := version.Key.SplitVersion(); holder == live && id > contentAfter {
-			if contentAfter = version.Version.ContentAfter; version.Version.Kind != VersionAlias {
-				holder = version
-			}
-		}
-	}
-	// Only the put of a new key leaves no version, and ModifiedAt is then its time.
-	modifiedAt := first.Entry.Info.ModifiedAt
-	isCreatedLater := modifiedAt > asOf && (!previous.IsNextPostdated || modifiedAt > previous.LatestAt)
-	if !first.Exists || first.Version.Kind == VersionAbsent || isCreatedLater {
-		return PastState{}
-	}
-	past := PastState{Exists: true, Info: holder.Entry.Info}
-	past.Info.ModifiedAt, past.Info.Attributes = modifiedAt, first.Entry.Info.Attributes
-	past.IsLost = holder != first && (!holder.Exists || holder.Version.Kind == VersionAbsent) ||
-		holder != live && holder.Entry.IsLost()
-	if holder != live {
-		past.Holder, past.Location = holder.Key, holder.Entry.Location
-	}
-	return past
 }

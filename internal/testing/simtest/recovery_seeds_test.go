@@ -25,7 +25,7 @@ import (
 	"stripeseal/internal/testing/simcluster"
 )
 
-const defaultRecoverySeedCount = 12
+const defaultRecoverySeedCount = 18
 
 // tileVersion is one acknowledged put, or a delete if content is nil.
 type tileVersion struct {
@@ -43,6 +43,10 @@ type randomRecovery struct {
 	failedAt   time.Time
 	// areCheckpointsFailing activates the partRejector of every node.
 	areCheckpointsFailing bool
+	// retained is nil unless the bucket has an undelete period.
+	retained *retainedHistory
+	// intactUntil has the time through which the recovery must have kept the changes of each key.
+	intactUntil map[string]time.Time
 }
 
 func (r *randomRecovery) logEvent(format string, arguments ...any) {
@@ -112,8 +116,14 @@ func (r *randomRecovery) deletePrefix(prefix string) {
 func (r *randomRecovery) runStep() {
 	slide := fmt.Sprint("slide-", r.random.IntN(r.slideCount), "/")
 	step := choose(r.random, "put", "put", "put", "put", "overwrite", "delete", "purge", "growth", "drain")
+	if r.retained != nil && r.random.IntN(3) == 0 {
+		step = "slide delete"
+	}
 	r.logEvent("%s", step)
+	defer r.takeSnapshot()
 	switch step {
+	case "slide delete":
+		r.deleteSlide(slide)
 	case "put":
 		r.writeSlide(r.slideCount)
 	case "overwrite":
@@ -124,6 +134,7 @@ func (r *randomRecovery) runStep() {
 		r.deletePrefix(slide)
 		_, err := r.client.Purge(background, simcluster.Bucket, slide)
 		r.logEvent("the purge returned %v", err)
+		r.recordPurge(slide)
 	case "growth":
 		for range 1 + r.random.IntN(3) {
 			r.AddMachine().Start()
@@ -240,7 +251,7 @@ func (r *randomRecovery) requireVersions() {
 		if last := versions[len(versions)-1]; !last.sealedAt.IsZero() && r.failedAt.Sub(last.sealedAt) > checkpoint.MaxDelay {
 			intactUntil = r.failedAt
 		}
-		for len(versions) > 1 && versions[1].acknowledgedAt.Before(intactUntil) {
+		for r.intactUntil[key] = intactUntil; len(versions) > 1 && versions[1].acknowledgedAt.Before(intactUntil); {
 			versions = versions[1:]
 		}
 		isSealed[key] = len(versions) == 1 && !versions[0].sealedAt.IsZero() && versions[0].sealedAt.Before(intactUntil)
@@ -261,6 +272,7 @@ func (r *randomRecovery) requireVersions() {
 
 func (r *randomRecovery) run(endsWithCompaction bool) {
 	r.writeSlide(0)
+	r.takeSnapshot()
 	r.Sleep(checkpointTime)
 	r.recordSeals(nil)
 	r.Sleep(choose(r.random, 0, checkpoint.MaxDelay))
@@ -297,14 +309,16 @@ func (r *randomRecovery) run(endsWithCompaction bool) {
 	r.Require(err)
 	r.Sleep(20 * time.Second)
 	r.WaitForStatus("the end of all splits", time.Minute, func(*status.Status) bool { return len(r.findNewestMap().PendingShards) == 0 })
-	r.requireVersions()
+	if r.requireVersions(); r.retained != nil {
+		r.requireRestores()
+	}
 	r.writeSlide(r.slideCount)
 	waitForSlideRecords(r.Cluster, r.findNewestMap)
 	r.verifyAfterUndo(0)
 }
 
 // TestRandomRecoveries loses three or more SSDs after random splits, drains, growth and purges. Even seeds lose
-// the SSD of every reachable machine, just after a compaction.
+// the SSD of every reachable machine, just after a compaction. Some seeds retain and restore deleted tiles.
 func TestRandomRecoveries(t *testing.T) {
 	t.Parallel()
 	first, last := getSeedRange(t)
@@ -319,7 +333,7 @@ func TestRandomRecoveries(t *testing.T) {
 			Settings: clustermap.Settings{ChunkSize: 16 << 10, RepairDelay: choose(random, 5*time.Second, time.Hour), ReclaimTime: 4 * time.Second},
 		}
 		splitTileCount := choose[int64](random, 100, 250)
-		r := &randomRecovery{random: random, versions: map[string][]tileVersion{}}
+		r := &randomRecovery{random: random, versions: map[string][]tileVersion{}, intactUntil: map[string]time.Time{}}
 		slideIndex := drawSlideIndexOptions(&options)
 		options.Configure = func(config *node.Config) {
 			config.SlideIndex = slideIndex
@@ -328,6 +342,10 @@ func TestRandomRecoveries(t *testing.T) {
 		runSeedSubtest(t, seed, func(t *testing.T) {
 			simcluster.Run(t, options, func(c *simcluster.Cluster) {
 				r.recoveryScenario = &recoveryScenario{Cluster: c, client: c.Initialize(), allowed: map[string][][]byte{}}
+				if hasUndeletePeriod(seed) {
+					r.retained = &retainedHistory{purgedAt: map[string]time.Time{}}
+					r.setUndeletePeriod(day)
+				}
 				r.run(seed%2 == 0)
 			})
 		})

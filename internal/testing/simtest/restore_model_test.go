@@ -101,11 +101,16 @@ func (h *slideHistory) repeatCall(ctx context.Context, call func(context.Context
 	}
 }
 
-func (h *slideHistory) drawKeys() []string {
-	candidates := []string{h.name + ".dzi", h.name + "/labels/0", h.name + "_files/_SUCCESS", h.name + "_files/9/\x00"}
+func (h *slideHistory) listSlideKeys() []string {
+	keys := []string{h.name + "_files/_SUCCESS", h.name + "_files/9/\x00"}
 	for index := range 40 {
-		candidates = append(candidates, fmt.Sprintf("%s_files/%d/%d_0", h.name, index%3, index))
+		keys = append(keys, fmt.Sprintf("%s_files/%d/%d_0", h.name, index%3, index))
 	}
+	return keys
+}
+
+func (h *slideHistory) drawKeys() []string {
+	candidates := append(h.listSlideKeys(), h.name+".dzi", h.name+"/labels/0")
 	h.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 	return candidates[:choose(h.random, 1, 3, 12, len(candidates))]
 }
@@ -124,10 +129,10 @@ func (h *slideHistory) newTile(key string, size int) client.Tile {
 	return created
 }
 
-func (h *slideHistory) putTiles(ctx context.Context) {
+func (h *slideHistory) putTiles(ctx context.Context, keys []string, put func(context.Context, string, []client.Tile) []client.Result) {
 	var tiles []client.Tile
 	isBackdated := h.drawBool(0.2)
-	for _, key := range h.drawKeys() {
+	for _, key := range keys {
 		added, note := h.newTile(key, choose(h.random, 0, 300, 6000, 6000, 9000)), fmt.Sprint(h.random.IntN(100))
 		if added.Attributes = newNote(note); isBackdated {
 			added.ModifiedAt = time.UnixMilli(1 + h.random.Int64N(1e9))
@@ -135,7 +140,6 @@ func (h *slideHistory) putTiles(ctx context.Context) {
 		tiles, h.tiles[key] = append(tiles, added), modelTile{added.Data, note, added.ModifiedAt}
 		h.writtenBytes += len(added.Data)
 	}
-	put := choose(h.random, h.sender.client.PutBatch, h.sender.client.Upload)
 	h.repeatCall(ctx, func(ctx context.Context) error { return findResultError(put(ctx, undeleteBucket, tiles)) })
 }
 
@@ -184,10 +188,27 @@ func (h *slideHistory) deleteAll() {
 	}
 }
 
+// deleteIdleSlide deletes a slide that has had time to get a slide index, and often undoes that.
+func (h *slideHistory) deleteIdleSlide(ctx context.Context) {
+	if keys := h.listSlideKeys(); len(h.tiles) < len(keys)/2 && h.writtenBytes < maxHistoryBytes {
+		h.putTiles(ctx, keys, h.sender.client.Upload)
+		sched.Sleep(h.sender.process, time.Second)
+	}
+	h.takeSnapshot()
+	h.deletePrefix(ctx, h.name+"_files/")
+	intact := h.snapshots[len(h.snapshots)-1]
+	if h.drawBool(0.5) {
+		h.takeSnapshot()
+	}
+	if h.drawBool(0.6) {
+		h.restoreSnapshot(ctx, intact)
+	}
+}
+
 func (h *slideHistory) runStep(ctx context.Context) {
 	switch draw := h.random.IntN(100); {
 	case draw < 25 && h.writtenBytes < maxHistoryBytes:
-		h.putTiles(ctx)
+		h.putTiles(ctx, h.drawKeys(), choose(h.random, h.sender.client.PutBatch, h.sender.client.Upload))
 	case draw < 31 && h.writtenBytes < maxHistoryBytes:
 		h.putLargeObject(ctx)
 	case draw < 39 && len(h.tiles) > 0:
@@ -203,7 +224,9 @@ func (h *slideHistory) runStep(ctx context.Context) {
 			return getError(h.sender.client.PurgeName(ctx, undeleteBucket, h.name))
 		})
 		h.coverage["purged retained tiles"]++
-	case draw < 75 || len(h.snapshots) == 0:
+	case draw < 68:
+		h.deleteIdleSlide(ctx)
+	case draw < 78 || len(h.snapshots) == 0:
 		h.takeSnapshot()
 	default:
 		h.restoreSnapshot(ctx, choose(h.random, h.snapshots...))
@@ -354,7 +377,8 @@ func TestRestoresUnderRandomFaults(t *testing.T) {
 		r.Sleep(max(maxMessageDelay, r.lastDeliveryAt-r.World.Now()))
 		restores.verifyRestores()
 		r.verifyCluster()
-		r.T.Logf("%d restored tiles, %d splits, %d compactions, %d indexed slides", r.coverage["restored a tile"],
-			r.coverage["shard has split"], r.coverage["finished a job: compaction"], r.coverage["wrote chunks for index"])
+		r.T.Logf("%d restored tiles, %d splits, %d compactions; blocks: %d deletes, %d restores, %d copies", r.coverage["restored a tile"],
+			r.coverage["shard has split"], r.coverage["finished a job: compaction"], r.coverage["retaining blocks"],
+			r.coverage["restoring retained blocks"], r.coverage["copied retained blocks"])
 	})
 }

@@ -398,7 +398,7 @@ func TestRestoreCompletesNoSlideThatHadChangedAfterItsMarker(t *testing.T) {
 	})
 }
 
-// The version of an indexed tile takes far more of the SSDs than its block did.
+// The version of an indexed tile takes far more of the SSDs than its block did, unless its whole slide is deleted.
 func TestDeleteOfIndexedTilesLeavesSSDSpaceForTheirRestore(t *testing.T) {
 	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
 		// The slides are deleted in parallel.
@@ -426,7 +426,17 @@ func TestDeleteOfIndexedTilesLeavesSSDSpaceForTheirRestore(t *testing.T) {
 			}
 			h.putSlideInMainBucket(fmt.Sprint("step-", step))
 		}
-		deletedCount, err := h.sender.client.DeletePrefix(background, undeleteBucket, "", time.Time{})
+		h.deletePrefix(background, "")
+		h.requireRestore(intact, &client.RestoreCounts{RestoredCount: tileCount})
+		// No prefix is that of a whole slide.
+		counts, failures := make([]int, slideCount), make([]error, slideCount)
+		sched.RunLimited(h.Main, slideCount, slideCount, func(index int) {
+			counts[index], failures[index] = h.sender.client.DeletePrefix(background, undeleteBucket, fmt.Sprint(h.name, "/slide-", index, "/12/"), time.Time{})
+		})
+		deletedCount, err := 0, errors.Join(failures...)
+		for _, count := range counts {
+			deletedCount += count
+		}
 		if !strings.Contains(fmt.Sprint(err), "no space to retain") || deletedCount == 0 || deletedCount >= tileCount {
 			h.Fatalf("the delete of %d tiles returned %d and %v, expected a refusal after some; the journal has %+v",
 				tileCount, deletedCount, err, h.Machines[0].Node.Host.GetJournalUsage())

@@ -44,7 +44,7 @@ var expectedEvents = []string{
 	"checked survivable failures: 1", "checked survivable failures: 2", "checked a drained node", "checked an approval of check-stop",
 	"swapped two addresses", "cancelled a drain after a split", "demoted a node: slow",
 	"wrote chunks for index", "copied blocks of a slide index", "deleting blocks of a slide index", "moved the pages of a listing table",
-	"restored a tile", "restore deleted a tile", "finished a job: version expiry",
+	"restored a tile", "restore deleted a tile", "finished a job: version expiry", "retaining blocks", "restoring retained blocks",
 	"abandoned signed write", "resent write", "ticketed write", directoryDeleteAPI,
 	expiredCursorEvent, spanningCompletionEvent,
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
