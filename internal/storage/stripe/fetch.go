@@ -19,6 +19,8 @@ import (
 const (
 	// minDecodeWeight for each input makes the decode limits bound the number of decodes too.
 	minDecodeWeight = 16 << 10
+	// maxAvoidedChunkCount keeps the decodes around slow nodes within those that the loss of two nodes causes.
+	maxAvoidedChunkCount = 2
 	// minToleratingLength exceeds the range that a read of one ordinary tile fetches.
 	minToleratingLength     = 32 << 10
 	clientDecodeTimeout     = 5 * time.Second
@@ -121,7 +123,7 @@ func (f *fetch) getSourceRank(position int) sourceRank {
 	switch node := f.clusterMap.GetNode(id); {
 	case node == nil || node.State != clustermap.NodeUp:
 		return sourceDown
-	case node.HasSlowChunks() && !f.toleratesOutages(node):
+	case node.HasSlowChunks() && !f.toleratesOutages(node) && !f.toleratesSlowNode(node, position):
 		return sourceDemoted
 	case f.store.health.getNode(id).isUnresponsive && !f.isRelayed(position):
 		return sourceUnresponsive
@@ -133,6 +135,21 @@ func (f *fetch) getSourceRank(position int) sourceRank {
 // bytes, which costs a scan more than a hedge at the start of each outage. A short read is quicker to decode.
 func (f *fetch) toleratesOutages(node *clustermap.Node) bool {
 	return f.priority == chunkstore.PriorityBulk && f.length >= minToleratingLength && node.Demotion.Fault == clustermap.FaultFlapping && node.SlowDisk == ""
+}
+
+// toleratesSlowNode reports whether the target at position is read from node although that is slow. Each avoided chunk
+// adds DataCount reads, and on busy machines that load would make further nodes slow.
+func (f *fetch) toleratesSlowNode(node *clustermap.Node, position int) bool {
+	if !node.IsSlow() || !slices.Contains(f.targets, position) {
+		return false
+	}
+	avoidedCount := 0
+	for _, chunk := range f.layout.Chunks {
+		if !f.clusterMap.GetNode(chunk.Node).IsInNormalService() {
+			avoidedCount++
+		}
+	}
+	return avoidedCount > maxAvoidedChunkCount
 }
 
 // isImpossible reports whether a target has failed and cannot be decoded. If a chunk is missing, its

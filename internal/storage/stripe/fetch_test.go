@@ -72,3 +72,30 @@ func TestOnlyLongBulkFetchesReadFromAFlappingNode(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowNodesAreReadIfAStripeHasTooManyToAvoid(t *testing.T) {
+	for _, test := range []struct {
+		slowCount, downCount int
+		isDecoded            bool
+	}{{1, 0, true}, {2, 0, true}, {1, 1, true}, {3, 0, false}, {1, 2, false}, {4, 2, false}} {
+		runSimulation(t, 1, 22, func(c *fakeCluster, reader Store) {
+			layout := c.writeSegment(t, reader, newTiles(1, 400, 12_000)).layout
+			for position := range test.slowCount + test.downCount {
+				if node := c.clusterMap.GetNode(layout.Chunks[position].Node); position < test.slowCount {
+					node.Demotion.Fault = clustermap.FaultSlow
+				} else {
+					node.State = clustermap.NodeDown
+				}
+			}
+			request := fetchRequest{layout: layout, targets: []int{0}, length: 4096}
+			if _, isDecoded, err := reader.(*store).fetchRanges(request); err != nil || isDecoded != test.isDecoded {
+				t.Errorf("%+v: isDecoded is %v with error %v", test, isDecoded, err)
+			}
+			// A slow node that stops answering is hedged like any other.
+			c.getHolder(layout, 0).delay = time.Minute
+			if _, isDecoded, err := reader.(*store).fetchRanges(request); err != nil || !isDecoded {
+				t.Errorf("%+v: with a stalled target, isDecoded is %v with error %v, expected a decode", test, isDecoded, err)
+			}
+		})
+	}
+}

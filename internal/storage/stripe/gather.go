@@ -12,11 +12,11 @@ import (
 
 // See journal/decisions/read-ahead.md for the measurements behind these values.
 const (
-	// A miss waits for others for the mean latency of a read divided by gatherDivisor. Disks that
-	// are too fast for minGatherDelay have no seeks to save.
-	gatherDivisor  = 8
-	minGatherDelay = 500 * time.Microsecond
-	maxGatherDelay = 2 * time.Millisecond
+	// A miss waits for others for the mean latency of a read divided by gatherDivisor. That latency includes the network,
+	// whose delays spread the arrivals of a viewport. Disks that are too fast for minGatherDelay have no seeks to save.
+	gatherDivisor  = 4
+	minGatherDelay = time.Millisecond
+	maxGatherDelay = 8 * time.Millisecond
 	// browserConnectionCount misses or fewer are only the start of a viewport, and need read-ahead.
 	browserConnectionCount = 6
 	maxGatheredCount       = 256
