@@ -13,7 +13,7 @@ const (
 	abandonedInterval = time.Second
 	// maxQueuedTime is below the 100 ms from which a write is late, and costs its leader further calls.
 	maxQueuedTime = 80 * time.Millisecond
-	// The shedding ends sheddingTimeout after its last refusal.
+	// The shedding ends after sheddingTimeout with fewer such requests and refusals. A busy gateway always has a few old requests.
 	sheddingTimeout = time.Second
 )
 
@@ -43,6 +43,6 @@ func (b *Backlog) Admit(now, queuedTime time.Duration) bool {
 	if queuedTime <= maxQueuedTime || !b.IsShedding(now) {
 		return true
 	}
-	b.sheddingEnd.Store(int64(now + sheddingTimeout))
+	b.AddAbandoned(now)
 	return false
 }

@@ -19,9 +19,10 @@ const (
 	// callers of such a backlog would time out and retry faster than it is served.
 	maxFailoverTime = 2 * time.Second
 	minStalledCount = 256
-	// A limit ends when it has grown beyond maxLimit, or after limitIdleTimeout without a request.
-	minLimit         = 32
-	maxLimit         = 4096
+	minLimit        = 32
+	// A limit ends after limitTimeout without a sign of overload, so that a later short stall causes no refusal. It
+	// also ends after limitIdleTimeout without a request.
+	limitTimeout     = time.Second
 	limitIdleTimeout = 2 * time.Second
 )
 
@@ -39,6 +40,9 @@ type Limiter struct {
 	intervalStart, finishedAt atomic.Int64
 	// The last stall has ended with stalledCount requests in flight. Those that have waited in the kernel arrive until backlogEnd.
 	stalledCount, backlogEnd atomic.Int64
+
+	// overloadedAt is the last time at which the limit was reached or requested, or an interval was slow.
+	overloadedAt atomic.Int64
 
 	// mutex orders the changes of limit.
 	mutex sync.Mutex
@@ -67,14 +71,14 @@ func (l *Limiter) StartRequest(now, queuedTime time.Duration) {
 		l.finishedAt.Store(int64(finishedAt))
 	}
 	isStalled := now-finishedAt > maxFailoverTime || now < time.Duration(l.backlogEnd.Load()) && count > l.stalledCount.Load()*5/4
-	if isStalled && count >= minStalledCount {
-		l.StartLimit()
+	if limit := l.limit.Load(); isStalled && count >= minStalledCount || limit > 0 && count >= limit {
+		l.StartLimit(now)
 	}
 }
 
-// StartLimit starts the least limit, unless there is one.
-func (l *Limiter) StartLimit() {
-	if !l.HasLimit() {
+// StartLimit starts the least limit, or prolongs the present one.
+func (l *Limiter) StartLimit(now time.Duration) {
+	if l.overloadedAt.Store(int64(now)); !l.HasLimit() {
 		l.resetLimit(minLimit)
 	}
 }
@@ -103,11 +107,11 @@ func (l *Limiter) FinishRequest(startedAt, now time.Duration, isSuccess bool) {
 	}
 	start := l.intervalStart.Load()
 	if elapsed := now - time.Duration(start); elapsed >= limitInterval && l.intervalStart.CompareAndSwap(start, int64(now)) {
-		l.endInterval(elapsed)
+		l.endInterval(now, elapsed)
 	}
 }
 
-func (l *Limiter) endInterval(elapsed time.Duration) {
+func (l *Limiter) endInterval(now, elapsed time.Duration) {
 	successCount := l.successCount.Swap(0)
 	isSlow := 2*l.slowCount.Swap(0) > successCount && (l.IsCongested == nil || l.IsCongested())
 	l.mutex.Lock()
@@ -120,13 +124,14 @@ func (l *Limiter) endInterval(elapsed time.Duration) {
 		if l.slowInFlightCount = 0; limit > 0 {
 			limit = max(limit+limit/32, timelyCount)
 		}
-		if limit > maxLimit && 2*inFlightCount < limit {
+		if now-time.Duration(l.overloadedAt.Load()) > limitTimeout {
 			limit = 0
 		}
 	case limit == 0 && elapsed > minFailoverTime:
 		l.slowInFlightCount = inFlightCount
 	case limit > 0 || l.slowInFlightCount > 0 && inFlightCount > max(l.slowInFlightCount*5/4, maxUnlimitedCount):
 		limit = max(timelyCount, minLimit)
+		l.overloadedAt.Store(int64(now))
 	case l.slowInFlightCount == 0 || inFlightCount < l.slowInFlightCount:
 		l.slowInFlightCount = inFlightCount
 	}

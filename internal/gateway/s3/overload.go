@@ -35,7 +35,7 @@ func (r *request) checkOverload() error {
 func (r *request) isWorthServing(limiter *admission.Limiter) bool {
 	backlog, socket, now := &r.server.backlog, &r.connection.socket, r.parsedAt
 	if backlog.IsShedding(now) {
-		limiter.StartLimit() // The backlog would otherwise move into the cluster.
+		limiter.StartLimit(now) // The backlog would otherwise move into the cluster.
 	} else if now-r.connection.arrival.earliest < admission.MinAbandonedTime && !limiter.HasLimit() {
 		return true
 	}
