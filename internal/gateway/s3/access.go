@@ -99,6 +99,10 @@ func (r *request) authenticate() (err error) {
 	r.authorization, err = sigv4.ParseAuthorization(&r.Request, time.Now())
 	r.audit.caller.AccessKey = r.authorization.AccessKey
 	if err != nil {
+		// Only this machine's clock may be wrong. After a 403, the caller would try no other gateway, and an SDK would adopt that clock.
+		if _, clusterErr := sigv4.ParseAuthorization(&r.Request, r.server.config.GetTime()); clusterErr == nil {
+			return errWrongClock
+		}
 		return r.explainMissingSignature(err)
 	}
 	r.connection.readOrigin.AccessKey = r.authorization.AccessKey

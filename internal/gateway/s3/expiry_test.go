@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/gateway/sigv4"
 	"stripeseal/internal/gateway/viewertoken"
 )
 
@@ -41,4 +42,14 @@ func TestCredentialsAndTokensExpireByTheConfiguredTime(t *testing.T) {
 	gateway.checkRequest(denied, "", "GET", longest, "")
 	gateway.checkRequest(denied, "viewer", "GET", target, "")
 	checkEqual(t, "error of a running stream", stream.checkValidity(), error(errCredentialExpired))
+}
+
+func TestGatewayWithAWrongClockIsUnavailable(t *testing.T) {
+	const target, clockError = "/tiles/own/k", time.Hour
+	gateway := startGateway(t, Config{GetTime: func() time.Time { return time.Now().Add(clockError) }})
+	for offset, expected := range map[time.Duration]string{clockError: "503 ServiceUnavailable", 2 * clockError: "403 RequestTimeTooSkewed"} {
+		signer := sigv4.NewSigner(adminKey, secretKey, "any")
+		timestamp, authorization := signer.Sign(sigv4.Request{Method: "GET", Path: target}, gateway.address, sigv4.UnsignedPayload, time.Now().Add(offset))
+		gateway.checkRequest(expected, "", "GET", target, "", "x-amz-date: "+timestamp, "X-Amz-Content-Sha256: "+sigv4.UnsignedPayload, "Authorization: "+string(authorization))
+	}
 }

@@ -23,6 +23,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/gateway/s3"
+	"stripeseal/internal/gateway/sigv4"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
@@ -41,7 +42,7 @@ const (
 type Config struct {
 	Server    rpc.Server
 	Transport rpc.Transport
-	// GetTime returns the time by which credentials expire.
+	// GetTime returns the cluster time.
 	GetTime func() time.Time
 	// GetCertificateExpiries maps the name of each loaded certificate to the end of its validity.
 	GetCertificateExpiries func() map[string]time.Time
@@ -162,7 +163,8 @@ func writeProbeResult(writer http.ResponseWriter, isOK bool) {
 func (s *Service) isReady() bool {
 	node := s.node.Load()
 	return node != nil && !s.isStopping.Load() && !node.IsSSDHung() && !node.IsDemoted() &&
-		node.HasCurrentCredentials() && !node.Maps.GetMap().GetNode(node.ID).IsDraining && s.reachesPeer()
+		node.HasCurrentCredentials() && !node.Maps.GetMap().GetNode(node.ID).IsDraining &&
+		time.Since(s.config.GetTime().Round(0)).Abs() <= sigv4.MaxClockSkew && s.reachesPeer()
 }
 
 // pingPeers reports whether any of a random sample of the other nodes answers.
