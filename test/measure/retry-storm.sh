@@ -36,6 +36,7 @@ for timeout in ${timeouts:-3s 1s}; do
 	  .wrong_answer_count as $wrong | .run | .operations[$operation].timeline as $seconds |
 	  ([$seconds | to_entries[] | select(.value.failures > 0 or .value.p99_ms > 1000) | .key + 1] | max) as $recovery |
 	  "\($title): full service after \($recovery - $resume) s, \(.refused + .errors + .dropped) failed calls, \($wrong) wrong answers",
-	  "  served each second: \([$seconds[].tiles])", "  failed each second: \([$seconds[].failures])"
+	  "  served each second: \([$seconds[].tiles])", "  failed each second: \([$seconds[].failures])",
+	  "  p99 of each second, ms: \([$seconds[].p99_ms | round])"
 	' "$work_directory/report"
 done

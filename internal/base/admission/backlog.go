@@ -35,11 +35,30 @@ func (b *Backlog) AddAbandoned(now time.Duration) {
 	}
 }
 
-// IsShedding reports whether Admit may return false.
+// IsShedding reports whether old requests are refused.
 func (b *Backlog) IsShedding(now time.Duration) bool { return int64(now) < b.sheddingEnd.Load() }
 
-// Admit reports whether a request that has waited unread for queuedTime is served.
-func (b *Backlog) Admit(now, queuedTime time.Duration) bool {
+// AdmitRequest reports whether a request of limiter is served, which has waited unread for at most maxAge. Only if there
+// is a sign of a backlog does it call inspectInput, for the exact wait and whether the caller has closed the connection.
+func (b *Backlog) AdmitRequest(limiter *Limiter, now, maxAge time.Duration, inspectInput func() (queuedTime time.Duration, isClosed bool)) bool {
+	switch {
+	case limiter.IsFull():
+		return false
+	case b.IsShedding(now):
+		limiter.startLimit(now) // The backlog would otherwise move into the cluster.
+	case maxAge < MinAbandonedTime && !limiter.HasLimit():
+		return true
+	}
+	queuedTime, isClosed := inspectInput()
+	if isClosed && queuedTime >= MinAbandonedTime {
+		b.AddAbandoned(now)
+		return false
+	}
+	return b.admitQueued(now, queuedTime) && (!isClosed || !limiter.HasLimit())
+}
+
+// admitQueued reports whether a request that has waited unread for queuedTime is served.
+func (b *Backlog) admitQueued(now, queuedTime time.Duration) bool {
 	if queuedTime <= maxQueuedTime || !b.IsShedding(now) {
 		return true
 	}

@@ -11,15 +11,20 @@ func TestBacklogRefusesOldRequestsOnlyWhileCallersGiveUp(t *testing.T) {
 	for range 10 * minAbandonedCount {
 		now += abandonedInterval / (minAbandonedCount - 2)
 		backlog.AddAbandoned(now)
-		checkCondition(t, "admission beside few abandoned requests", backlog.Admit(now, time.Minute), true)
+		checkCondition(t, "admission beside few abandoned requests", backlog.admitQueued(now, time.Minute), true)
 	}
 	for range minAbandonedCount {
 		backlog.AddAbandoned(now)
 	}
 	for range 5 {
 		now += sheddingTimeout / 2
-		checkCondition(t, "admission of a new request", backlog.Admit(now, maxQueuedTime), true)
-		checkCondition(t, "admission of an old request", backlog.Admit(now, 2*maxQueuedTime), false)
+		checkCondition(t, "admission of a new request", backlog.admitQueued(now, maxQueuedTime), true)
+		for range minAbandonedCount {
+			checkCondition(t, "admission of an old request", backlog.admitQueued(now, 2*maxQueuedTime), false)
+		}
 	}
-	checkCondition(t, "admission after the backlog", backlog.Admit(now+sheddingTimeout, time.Minute), true)
+	for end := now + 2*sheddingTimeout; now < end; now += sheddingTimeout / 10 {
+		backlog.admitQueued(now, 2*maxQueuedTime)
+	}
+	checkCondition(t, "admission beside few old requests", backlog.admitQueued(now, time.Minute), true)
 }

@@ -72,12 +72,12 @@ func (l *Limiter) StartRequest(now, queuedTime time.Duration) {
 	}
 	isStalled := now-finishedAt > maxFailoverTime || now < time.Duration(l.backlogEnd.Load()) && count > l.stalledCount.Load()*5/4
 	if limit := l.limit.Load(); isStalled && count >= minStalledCount || limit > 0 && count >= limit {
-		l.StartLimit(now)
+		l.startLimit(now)
 	}
 }
 
-// StartLimit starts the least limit, or prolongs the present one.
-func (l *Limiter) StartLimit(now time.Duration) {
+// startLimit starts the least limit, or prolongs the present one.
+func (l *Limiter) startLimit(now time.Duration) {
 	if l.overloadedAt.Store(int64(now)); !l.HasLimit() {
 		l.resetLimit(minLimit)
 	}

@@ -96,3 +96,18 @@ func TestBurstIsLimitedOnlyAfterALongPauseOfTheGateway(t *testing.T) {
 		checkCondition(t, fmt.Sprint("refusals after a pause of ", pauseTime), limiter.IsFull(), pauseTime > maxFailoverTime)
 	}
 }
+
+func TestShortStallSoonAfterAnOverloadCausesNoRefusal(t *testing.T) {
+	var queue requestQueue
+	for range 2000 {
+		queue.runMillisecond(4, 2, true)
+	}
+	for range 2000 {
+		queue.runMillisecond(1, 2, true)
+	}
+	refusedCount := 0
+	for millisecond := range 3000 {
+		refusedCount += queue.runMillisecond(1, min(millisecond/1000*2, 2), true)
+	}
+	checkCondition(t, "refusals in a stall of 1 s", refusedCount > 0, false)
+}

@@ -20,7 +20,8 @@ func (r *request) checkOverload() error {
 	} else if r.Method != http.MethodPut {
 		return nil
 	}
-	if r.key == "" || !limiter.IsFull() && r.isWorthServing(limiter) {
+	inspect := func() (time.Duration, bool) { return inspectInput(r.connection.socket.Conn) }
+	if r.key == "" || r.server.backlog.AdmitRequest(limiter, r.parsedAt, r.parsedAt-r.connection.arrival.earliest, inspect) {
 		return nil
 	}
 	if size := r.exchange.Request.Header.ContentLength(); size > 0 && size <= maxDiscardedSize && !r.Headers.Has("expect") {
@@ -28,23 +29,6 @@ func (r *request) checkOverload() error {
 		r.connection.hasUnreadBody.Store(err != nil)
 	}
 	return errTooManyRequests
-}
-
-// isWorthServing reports whether the caller still waits, and is likely to until the response. It asks the kernel
-// only if there is a sign of a backlog.
-func (r *request) isWorthServing(limiter *admission.Limiter) bool {
-	backlog, socket, now := &r.server.backlog, &r.connection.socket, r.parsedAt
-	if backlog.IsShedding(now) {
-		limiter.StartLimit(now) // The backlog would otherwise move into the cluster.
-	} else if now-r.connection.arrival.earliest < admission.MinAbandonedTime && !limiter.HasLimit() {
-		return true
-	}
-	queuedTime, isClosed := inspectInput(socket.Conn)
-	if isClosed && queuedTime >= admission.MinAbandonedTime {
-		backlog.AddAbandoned(now)
-		return false
-	}
-	return backlog.Admit(now, queuedTime) && (!isClosed || !limiter.HasLimit())
 }
 
 // inspectInput returns the age of the last input, and whether the caller has closed the connection.
