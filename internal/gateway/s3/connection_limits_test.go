@@ -129,26 +129,22 @@ func TestSlowReadersYieldTheirMemory(t *testing.T) {
 	runWithConfig(t, Config{MemoryLimit: fakeMaxTileSize}, func(t *testing.T, gateway *testGateway) {
 		large := strings.Repeat("a", fakeMaxTileSize)
 		gateway.checkRequest("200", adminKey, "PUT", "/tiles/large", large)
-		isStalled := func() bool { return hasStalledHolder(&gateway.server.memory, stallTimeout/4) }
 		for name, stall := range map[string]func() net.Conn{
 			"pipelined": func() net.Conn {
 				socket := gateway.dial()
 				writeText(t, socket, strings.Repeat(gateway.formatHead(adminKey, "GET", "/tiles/large"), 32))
+				// The first responses fit into the socket buffers, and hold memory only briefly.
+				waitUntil(t, "the pipelined reader has stalled with memory", func() bool { return hasStalledHolder(&gateway.server.memory, stallTimeout/4) })
 				return socket
 			},
 			"asynchronous": func() net.Conn {
 				socket := gateway.dialReused()
-				for !isStalled() {
-					gateway.stallAsyncGet(t, socket)
-					waitUntil(t, "the response has stalled or ended", func() bool { return isStalled() || gateway.server.memory.getUsedSize() == 0 })
-				}
+				gateway.stallAsyncGet(t, socket)
 				return socket
 			},
 		} {
-			waitUntil(t, "the memory is free", func() bool { return gateway.server.memory.getUsedSize() == 0 })
+			waitUntil(t, "the memory is free for the "+name+" reader", func() bool { return gateway.server.memory.getUsedSize() == 0 })
 			socket := stall()
-			// The first responses fit into the socket buffers, and hold memory only briefly.
-			waitUntil(t, "the "+name+" reader has stalled with memory", isStalled)
 			gateway.checkRequest("200", adminKey, "PUT", "/tiles/ordinary", large[:100_000])
 			gateway.checkRequest("200", adminKey, "PUT", "/tiles/large", large)
 			_ = socket.Close() // The gateway has usually closed its end.

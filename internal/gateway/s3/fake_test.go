@@ -25,7 +25,7 @@ type fakeStore struct {
 	pendingMap   atomic.Pointer[clustermap.Map]
 	refreshCount atomic.Int64
 	// startedGetCount counts the calls of StartReadFor.
-	startedGetCount atomic.Int64
+	startedGetCount, finishedGetCount atomic.Int64
 
 	mutex sync.RWMutex
 	tiles map[[2]string]client.Result
@@ -129,6 +129,7 @@ func (f *fakeStore) StartReadFor(_, bucket, key string, isInfoOnly bool, handler
 			result.Data = nil
 		}
 		handler(&result)
+		f.finishedGetCount.Add(1)
 	}()
 }
 

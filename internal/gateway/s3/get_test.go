@@ -146,8 +146,14 @@ func TestPartialHeadOnReusedConnectionTimesOut(t *testing.T) {
 func (g *testGateway) stallAsyncGet(t *testing.T, socket net.Conn) (count int) {
 	for isStalled := false; !isStalled; count++ {
 		g.sendStartedGet(t, socket, "/tiles/large")
-		time.Sleep(100 * time.Millisecond)
-		isStalled = g.server.memory.getUsedSize() > 0
+		// A request behind a stalled response would never start.
+		waitUntil(t, "the response has stalled or ended", func() bool {
+			if g.store.finishedGetCount.Load() < g.store.startedGetCount.Load() {
+				return false
+			}
+			isStalled = hasStalledHolder(&g.server.memory, stallTimeout/4)
+			return isStalled || g.server.memory.getUsedSize() == 0
+		})
 	}
 	return count
 }
