@@ -5,9 +5,10 @@
 # Usage: retry-storm.sh DIRECTORY BASE_PORT NODE_CPUS put|get [CALLER_TIMEOUT...]
 #
 # NODE_CPUS is in the format of taskset. The service is full once no call fails, and the p99 is below 1 s.
+# PAUSE_SECONDS=0 gives a control.
 set -u
 stripeseal=${STRIPESEAL:-stripeseal}
-pause_start_seconds=5 pause_seconds=5 duration_seconds=${DURATION_SECONDS:-40}
+pause_start_seconds=5 pause_seconds=${PAUSE_SECONDS:-5} duration_seconds=${DURATION_SECONDS:-40}
 timeouts=${*:5}
 work_directory=$(mktemp -d "$1/retry-storm-XXXXXX") || exit
 cluster=$work_directory/cluster
@@ -34,7 +35,7 @@ for timeout in ${timeouts:-3s 1s}; do
 	wait $! || tail -3 "$work_directory/progress" >&2
 	jq --raw-output --arg operation "$4" --arg title "capacity $capacity/s, timeout $timeout" --argjson resume $((pause_start_seconds + pause_seconds)) '
 	  .wrong_answer_count as $wrong | .run | .operations[$operation].timeline as $seconds |
-	  ([$seconds | to_entries[] | select(.value.failures > 0 or .value.p99_ms > 1000) | .key + 1] | max) as $recovery |
+	  ([$seconds | to_entries[] | select(.value.failures > 0 or .value.p99_ms > 1000) | .key + 1] + [$resume] | max) as $recovery |
 	  "\($title): full service after \($recovery - $resume) s, \(.refused + .errors + .dropped) failed calls, \($wrong) wrong answers",
 	  "  served each second: \([$seconds[].tiles])", "  failed each second: \([$seconds[].failures])",
 	  "  p99 of each second, ms: \([$seconds[].p99_ms | round])"

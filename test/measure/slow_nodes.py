@@ -149,9 +149,10 @@ def drop_packets(cluster: Cluster, percent: int, wait: Callable[[], object]) -> 
     """Drops on the router until wait returns, because TCP notices a local drop at once."""
     host = cluster.hosts[cluster.options.faulty_index]
     rules = "".join(f"ip {field} {host} numgen random mod 100 <= {percent - 1} drop; " for field in ("saddr", "daddr"))
-    run_shell(f"nft 'table ip fault {{ chain input {{ type filter hook prerouting priority 0; {rules} }}; }}'")
+    table = f"table ip {cluster.faulty_namespace}"
+    run_shell(f"nft '{table} {{ chain input {{ type filter hook prerouting priority 0; {rules} }}; }}'")
     wait()
-    run_shell("nft delete table ip fault")
+    run_shell(f"nft delete {table}")
 
 
 def flap_link(cluster: Cluster, stopped: threading.Event) -> None:
@@ -198,26 +199,34 @@ def count_failures(operations: Any) -> int:
     return sum(report["refused"] + report["errors"] + report["dropped"] for report in operations.values())
 
 
-def measure_fault(name: str, subnet: int, options: argparse.Namespace) -> None:
-    stopped = threading.Event()
-    with ThreadPoolExecutor(8) as executor:
-        clusters = list(executor.map(Cluster, [subnet, subnet + 1], [options] * 2))
+def print_comparison(name: str, faulty: Any, control: Any, measured_seconds: int) -> None:
+    cells = [compare_operation(faulty[kind], control[kind], measured_seconds) for kind in ("put", "viewport")]
+    longest_seconds = max(report["longest_stall_ms"] for report in faulty.values()) / 1000
+    cells += [f"{count_failures(faulty)} / {count_failures(control)}", f"{longest_seconds:.1f}"]
+    print(f"| {name} | {' | '.join(cells)} |", flush=True)
+
+
+def measure_faults(names: list[str], first_subnet: int, options: argparse.Namespace) -> None:
+    """Runs a cluster for each fault in names, and one control, at the same time."""
+    stopped, cluster_count = threading.Event(), len(names) + 1
+    with ThreadPoolExecutor(3 * cluster_count) as executor:
+        subnets = range(first_subnet, first_subnet + cluster_count)
+        clusters = list(executor.map(Cluster, subnets, [options] * cluster_count))
         loads = [executor.submit(cluster.run_load) for cluster in clusters]
         time.sleep(WARMUP_SECONDS)
         for cluster in clusters if options.repair else []:
             cluster.processes[KILLED_INDEX].kill()
-        injection = executor.submit(FAULTS[name], clusters[0], stopped)
+        injections = [executor.submit(FAULTS[name], clusters[index], stopped) for index, name in enumerate(names)]
         watchers = [executor.submit(cluster.watch_status, stopped) for cluster in clusters]
         try:
-            faulty, control = (load.result() for load in loads)
+            reports = [load.result() for load in loads]
         finally:
             stopped.set()
-        injection.result()
-    cells = [compare_operation(faulty[kind], control[kind], options.seconds) for kind in ("put", "viewport")]
-    longest_seconds = max(report["longest_stall_ms"] for report in faulty.values()) / 1000
-    cells += [f"{count_failures(faulty)} / {count_failures(control)}", f"{longest_seconds:.1f}"]
-    print(f"| {name} | {' | '.join(cells)} |", flush=True)
-    for label, watcher, operations in zip(["faulty", "control"], watchers, [faulty, control], strict=True):
+        for injection in injections:
+            injection.result()
+    for index, name in enumerate(names):
+        print_comparison(name, reports[index], reports[-1], options.seconds)
+    for label, watcher, operations in zip([*names, "control"], watchers, reports, strict=True):
         details = list(watcher.result().values())
         details += [report["first_error"] for report in operations.values() if "first_error" in report]
         for kind in ("put", "viewport") if options.timeline else ():
@@ -232,6 +241,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     parser.add_argument("--repair", action="store_true", help="also kill another node, which is rebuilt meanwhile")
+    parser.add_argument("--parallel", type=int, default=1, help="faults that run at a time, and share a control")
     parser.add_argument("--multiple", type=float, default=1, help="load, as a multiple of the peak share")
     parser.add_argument("--seconds", type=int, default=20, help="duration of the measured period")
     parser.add_argument("--size", default="1GiB", help="preloaded data")
@@ -256,8 +266,8 @@ def main() -> None:
     os.environ.update(STRIPESEAL_ACCESS_KEY="MEASUREMENT", STRIPESEAL_SECRET_KEY="secret-key-of-a-measurement")
     print("| Fault | Put p99 / control, ms | Worst 5 s | Viewport p99 / control | Worst 5 s | Failed | Longest, s |")
     print("|---|---|---|---|---|---|---|", flush=True)
-    for index, name in enumerate(options.faults):
-        measure_fault(name, 2 * index + 1, options)
+    for start in range(0, len(options.faults), options.parallel):
+        measure_faults(options.faults[start : start + options.parallel], 2 * start + 1, options)
 
 
 if __name__ == "__main__":

@@ -24,7 +24,7 @@ type fakeStore struct {
 	// pendingMap replaces clusterMap on a refresh.
 	pendingMap   atomic.Pointer[clustermap.Map]
 	refreshCount atomic.Int64
-	// startedGetCount counts the calls of StartReadFor.
+	// These count the calls of StartReadFor, and the returns of their handlers.
 	startedGetCount, finishedGetCount atomic.Int64
 
 	mutex sync.RWMutex
