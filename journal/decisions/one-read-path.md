@@ -110,3 +110,6 @@ Two series on quiet machines, alternately: 3 s of PUTs, then 4 s of GETs with 51
 The median is 10.6% below version 1, so the target is still missed. The rates do not resolve the two changes, which should give about 1.5%: the unchanged code was
 8% below version 1 in series 4 and 15% in series 5. Most of the step from the 18% of series 3 is therefore a difference between machines and runs.
 Profile-guided optimization was not kept: it always ran second, saved 2% of the user time, and lengthens every first build.
+
+A later profile (12 nodes on 6 cores, staged tiles, 48 us for each GET) found nothing to remove: system calls take 36%, of which the sends between nodes are 14 and the response 9.5, and no function of ours has over 1% of its own.
+The target of six times the peer needs 45% more. Only leases, which [are not safe](async-get.md#not-built), come near half of that. Nothing was changed.

@@ -180,8 +180,34 @@ On the shared machine the script gave 6 and 21 s for puts, and 22 and 15 s for g
 
 So 90% is not shown. Refusals are about a tenth of a profile, which would allow it; the loss in the bad runs is unexplained.
 
+## Steady cores
+
+The two misses above were measured again on a 32-core machine with nothing else and steady memory: three overload clusters and six storms at a time, alternately with and without the change below.
+
+| | Before (c4b377f7) | The limit ends sooner | The same with a target time of 400 ms | 600 ms |
+|---|---|---|---|---|
+| Served at twice the capacity, % | 85 (76 to 89), nine runs | 73, 78, 93 | 69, 72, 79 | 67, 82, 75 |
+| Put storms with full service in 5 or 6 s | 18 of 18 | 4 of 6 | 6 of 6 | 6 of 6 |
+| Failed calls with a timeout of 3 s | 2,853 to 3,667 | 2,371 to 3,161 | 2,418 to 2,884 | 1,243 to 2,713 |
+
+So much of the 69% and of the four missed storms came from the machine. The first two columns run the same code in a lasting overload. A longer target time keeps no more, and was dropped.
+
+**Where an overload's time goes.** In profiles of a closed loop and of twice its rate, the refusals add about 8% of the nodes' time: 2.8 to send the 503, 2.7 to read the request, 1.0 to discard its body and 0.9 to format the error.
+Two thirds of that is system calls. With more refusals than puts, about 90% is the bound, and it falls as puts get cheaper. A prepared response would gain under 1%, and was not built.
+
+**The second episode** has two causes.
+
+- At "60%" the storm's core is 95% busy without any pause, because batches shrink with the load. The first flushes take up to 16% of it, and collections and page faults up to 7% each. The p99 of a second then varies from 26 to 520 ms.
+  The two misses in the table had no failed call after 6 s, and one second with a p99 above 1 s, 21 and 27 s after the pause.
+- The limit outlived the overload by 15 s or more, since it had to grow from 32 to 4,096 by 3% in each interval. Any slow interval in that time cut it back and refused puts, which a gateway without a limit would have served late.
+  One request a second that had waited for 80 ms also prolonged the shedding. A run on the shared machine had single failures until 14 s after the pause.
+
+The limit now ends after a second in which it was not reached and no interval was slow, and the shedding needs 32 refusals a second to continue. The idle machine's runs show no gain in the time from this; the unit test `TestShortStallSoonAfterAnOverloadCausesNoRefusal` shows the effect.
+
+`TestRetryStormsEndUnderRandomPauses` runs `Backlog.AdmitRequest` in the simulation, behind a model of the kernel's queue. In 24 seeds the last failure came at most 2.1 s after a pause.
+It catches a gateway that serves abandoned requests. It misses one that never sheds old requests: in the model, dropping the abandoned ones ends the storm.
+
 **Open.**
 
-- Vary the memtable sizes among nodes, or limit the flushes by the governor, and run the put storm again.
-- Profile a bad run at twice the load. Writes older than 20 ms also pay 3% for clock confirmations.
-- `admission.Backlog` has unit and socket tests only, because the simulation has no queue in front of a gateway.
+- Refusing by slide instead of at random would keep the batches of the admitted slides large, and could pass 90%. It would starve slides in turn, and was not tried.
+- `TestRandomFaults` has no gateway queue. A refused request never reaches the cluster, so its checker would see nothing new.
