@@ -22,6 +22,9 @@ const (
 	// Between these operations a second, around a node's peak share of 342, the commit window shares as many blocks. Aligned
 	// rounds would save 8% of the CPU time and add 5 ms to the p99 of puts. Above them, the CPU limits that p99.
 	minUnalignedRate, maxUnalignedRate = 200, 1200
+	// roundTimeSampleCount is the number of rounds over which meanRoundTime averages. A sample is at most maxRoundTimeSample,
+	// so that one stall does not count as a slow network.
+	roundTimeSampleCount, maxRoundTimeSample = 64, 3 * rounds.Period
 	// rateInterval is the time over which a rateMeter counts.
 	rateInterval = 500 * time.Millisecond
 	// wakeTolerance exceeds the difference between two conversions of a wall time to a monotonic one.
@@ -34,6 +37,7 @@ type round struct {
 	entryCount atomic.Int64
 	// isAligned means that the round starts together with those of other nodes.
 	isAligned bool
+	startTime time.Duration
 }
 
 // rateMeter counts operations in consecutive intervals.
@@ -69,6 +73,8 @@ type Proposer struct {
 	isUrgent      bool
 	isRunning     bool
 	operationRate rateMeter
+	// meanRoundTime is a moving average of the time from the start of a round to its last apply.
+	meanRoundTime time.Duration
 	// wakeTime is when the task checks for a round without a notification.
 	wakeTime time.Duration
 	// recent has the last rounds, oldest first, and lastStartTime the start of the last.
@@ -108,7 +114,7 @@ func (p *Proposer) planWakeup() time.Duration {
 func (p *Proposer) schedule(waiting *Sequencer, isFirst, mayWait bool) {
 	p.mutex.Lock()
 	rate := p.operationRate.addOperation(p.scheduler.Now())
-	mayWait = mayWait && (rate < minUnalignedRate || rate >= maxUnalignedRate)
+	mayWait = mayWait && p.isAlignmentUseful(rate)
 	wasUrgent := p.isUrgent && len(p.waiting) > 0
 	if isFirst {
 		p.waiting = append(p.waiting, waiting)
@@ -125,6 +131,12 @@ func (p *Proposer) schedule(waiting *Sequencer, isFirst, mayWait bool) {
 		p.runRoundIfDue()
 		p.wakeTaskIfEarly()
 	}
+}
+
+// isAlignmentUseful takes the node's operations a second, and requires the mutex. Rounds that take longer than the
+// period show slow or saturated machines, on which fewer messages shorten the tail as much as the wait adds to it.
+func (p *Proposer) isAlignmentUseful(rate int) bool {
+	return rate < minUnalignedRate || rate >= maxUnalignedRate || p.meanRoundTime > rounds.Period
 }
 
 // wakeTaskIfEarly notifies the task unless it wakes in time for the next round.
@@ -159,7 +171,7 @@ func (p *Proposer) runRoundIfDue() {
 		p.mutex.Unlock()
 		return
 	}
-	sequencers, started := p.waiting, &round{isAligned: !p.isUrgent}
+	sequencers, started := p.waiting, &round{isAligned: !p.isUrgent, startTime: now}
 	copy(p.recent[:], p.recent[1:])
 	p.recent[roundsInFlight-1] = started
 	p.waiting, p.alignedCount, p.isUrgent, p.isRunning, p.lastStartTime = nil, 0, false, true, now
@@ -177,7 +189,11 @@ func (p *Proposer) runRoundIfDue() {
 
 // finishEntry records that an entry of finished was applied or abandoned.
 func (p *Proposer) finishEntry(finished *round) {
-	if finished.entryCount.Add(-1) == 0 {
-		p.wakeTaskIfEarly()
+	if finished.entryCount.Add(-1) != 0 {
+		return
 	}
+	p.mutex.Lock()
+	p.meanRoundTime += (min(p.scheduler.Now()-finished.startTime, maxRoundTimeSample) - p.meanRoundTime) / roundTimeSampleCount
+	p.mutex.Unlock()
+	p.wakeTaskIfEarly()
 }

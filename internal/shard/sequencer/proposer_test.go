@@ -92,3 +92,30 @@ func TestShardsShareRounds(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestSlowRoundsAreAlignedAtThePeakShare(t *testing.T) {
+	const peakShareRate = 342
+	err := sim.NewWorld(1).Run(time.Minute, func(process *sim.Process) {
+		proposer := NewProposer(process)
+		for _, phase := range []struct {
+			roundCount      int
+			roundTime       time.Duration
+			expectAlignment bool
+		}{
+			{200, 5 * time.Millisecond, false}, {2, time.Second, false}, {200, 12 * time.Millisecond, true}, {200, 5 * time.Millisecond, false},
+		} {
+			for range phase.roundCount {
+				started := &round{startTime: process.Now()}
+				started.entryCount.Add(1)
+				sched.Sleep(process, phase.roundTime)
+				proposer.finishEntry(started)
+			}
+			if isUseful := proposer.isAlignmentUseful(peakShareRate); isUseful != phase.expectAlignment {
+				t.Errorf("isAlignmentUseful is %v after %d rounds of %v", isUseful, phase.roundCount, phase.roundTime)
+			}
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
