@@ -11,8 +11,8 @@ import (
 const (
 	// gatherDelay is the MaxDelay of an aligned entry. It allows for the jitter of timers and for small clock offsets.
 	gatherDelay = 1500 * time.Microsecond
-	// Below minPayloadRate records with payloads a second, under a fifth of them would share a sync.
-	minPayloadRate = 25
+	// MinSharedPayloadRate is in records with payloads a second. Below it, under a fifth of them would share a sync.
+	MinSharedPayloadRate = 25
 	// payloadRateTicks is the number of ticks over which payloadRate averages.
 	payloadRateTicks = 10
 )
@@ -29,8 +29,8 @@ func (p *payloadRate) startTick() {
 	p.recentCount.Add(-(p.recentCount.Load() + payloadRateTicks - 1) / payloadRateTicks)
 }
 
-// HasFrequentPayloads implements Replica.
-func (r *replica) HasFrequentPayloads() bool {
-	const minCount = minPayloadRate * payloadRateTicks * payloadRateTicks * tickInterval / time.Second
-	return r.host.payloadRate.recentCount.Load() >= int64(minCount)
+// GetPayloadRate implements Replica.
+func (r *replica) GetPayloadRate() int {
+	const countPerRate = payloadRateTicks * payloadRateTicks * tickInterval / time.Second
+	return int(r.host.payloadRate.recentCount.Load() / int64(countPerRate))
 }

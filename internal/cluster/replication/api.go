@@ -138,8 +138,8 @@ type Replica interface {
 	Propose(term uint64, proposal Proposal) (index uint64, err error)
 	// SendProposals sends the entries of all groups of the node that were proposed with IsSendDeferred.
 	SendProposals()
-	// HasFrequentPayloads reports whether the node stores enough payloads for aligned rounds to share syncs. It takes no lock.
-	HasFrequentPayloads() bool
+	// GetPayloadRate returns the records with payloads that the node's journal takes in a second. It takes no lock.
+	GetPayloadRate() int
 	// DeferHandover postpones a planned change of leader, by a few seconds at most, until the
 	// returned function is called. It returns ErrNotLeader once such a change has begun. If
 	// isForClient, it succeeds for as long as the change waits for other work anyway.

@@ -47,7 +47,7 @@ func (r *replica) scheduleDeferredApply(tick int64) {
 // getApplyTick returns the tick from which the queue is due. Each apply writes about eight records beside those of
 // its tiles, so a busy node lets more entries share them.
 func (r *replica) getApplyTick() int64 {
-	if r.HasFrequentPayloads() {
+	if r.GetPayloadRate() >= MinSharedPayloadRate {
 		return r.applyQueueTick + busyApplyTicks
 	}
 	return r.applyQueueTick

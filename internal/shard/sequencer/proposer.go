@@ -8,6 +8,8 @@ import (
 
 	"stripeseal/internal/base/rounds"
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 )
 
 const (
@@ -114,7 +116,7 @@ func (p *Proposer) planWakeup() time.Duration {
 func (p *Proposer) schedule(waiting *Sequencer, isFirst, mayWait bool) {
 	p.mutex.Lock()
 	rate := p.operationRate.addOperation(p.scheduler.Now())
-	mayWait = mayWait && p.isAlignmentUseful(rate)
+	mayWait = mayWait && p.isAlignmentUseful(rate, waiting.Replica.GetPayloadRate())
 	wasUrgent := p.isUrgent && len(p.waiting) > 0
 	if isFirst {
 		p.waiting = append(p.waiting, waiting)
@@ -133,10 +135,13 @@ func (p *Proposer) schedule(waiting *Sequencer, isFirst, mayWait bool) {
 	}
 }
 
-// isAlignmentUseful takes the node's operations a second, and requires the mutex. Rounds that take longer than the
-// period show slow or saturated machines, on which fewer messages shorten the tail as much as the wait adds to it.
-func (p *Proposer) isAlignmentUseful(rate int) bool {
-	return rate < minUnalignedRate || rate >= maxUnalignedRate || p.meanRoundTime > rounds.Period
+// isAlignmentUseful takes the rates of the node's operations and of its journal's payloads. It requires the mutex.
+func (p *Proposer) isAlignmentUseful(operationRate, payloadRate int) bool {
+	// A node that leads little may still follow busy leaders, whose payloads keep its commit window open.
+	savesPadding := operationRate < minUnalignedRate && payloadRate < clustermap.VoterCount*minUnalignedRate
+	// Long rounds show slow or saturated machines, on which fewer messages shorten the tail as much as the wait adds to it.
+	savesCPU := operationRate >= maxUnalignedRate || p.meanRoundTime > rounds.Period
+	return payloadRate >= replication.MinSharedPayloadRate && (savesPadding || savesCPU)
 }
 
 // wakeTaskIfEarly notifies the task unless it wakes in time for the next round.

@@ -94,7 +94,6 @@ func TestShardsShareRounds(t *testing.T) {
 }
 
 func TestSlowRoundsAreAlignedAtThePeakShare(t *testing.T) {
-	const peakShareRate = 342
 	err := sim.NewWorld(1).Run(time.Minute, func(process *sim.Process) {
 		proposer := NewProposer(process)
 		for _, phase := range []struct {
@@ -110,12 +109,31 @@ func TestSlowRoundsAreAlignedAtThePeakShare(t *testing.T) {
 				sched.Sleep(process, phase.roundTime)
 				proposer.finishEntry(started)
 			}
-			if isUseful := proposer.isAlignmentUseful(peakShareRate); isUseful != phase.expectAlignment {
+			if isUseful := proposer.isAlignmentUseful(342, 1500); isUseful != phase.expectAlignment {
 				t.Errorf("isAlignmentUseful is %v after %d rounds of %v", isUseful, phase.roundCount, phase.roundTime)
 			}
 		}
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAlignmentDependsOnBothRates(t *testing.T) {
+	for _, test := range []struct {
+		name                       string
+		operationRate, payloadRate int
+		expected                   bool
+	}{
+		{"nearly idle", 2, 10, false},
+		{"5% of the peak share", 17, 75, true},
+		{"only deletes, beside busy leaders", 42, 1500, false},
+		{"peak share", 342, 1500, false},
+		{"peak share in one shard, beside idle leaders", 342, 300, false},
+		{"four times the peak share", 1368, 3000, true},
+	} {
+		if isUseful := new(Proposer).isAlignmentUseful(test.operationRate, test.payloadRate); isUseful != test.expected {
+			t.Errorf("%s: isAlignmentUseful is %v, expected %v", test.name, isUseful, test.expected)
+		}
 	}
 }

@@ -192,7 +192,7 @@ func (p *Sequencer) Submit(submitted state.Operation, template *Submission) (res
 		return state.WriteResult{}, false, err
 	}
 	if accepted == template {
-		p.Proposer.schedule(p, needsRound, template.Precondition != nil && template.Precondition.MayWait && p.Replica.HasFrequentPayloads())
+		p.Proposer.schedule(p, needsRound, template.Precondition != nil && template.Precondition.MayWait)
 	}
 	accepted.done.Wait(context.Background(), p.Scheduler, sched.Forever)
 	return accepted.result, accepted != template, accepted.err
