@@ -60,6 +60,26 @@ Below that band they save bytes. Above it they save CPU, and no such run stalled
 
 The band first used the journal's rate of records. Rounds merge the puts of one shard into one record, so that rate fell and kept them on. It now counts the leader's operations.
 
+### Two corrections of the band
+
+| Finding | Change |
+|---|---|
+| On 24 three-core machines, a packet costs about 70 µs and a commit 12 to 25 ms. Rounds inside the band saved 7% of the CPU and 11% of the packets, at a put p99 of 54 against 55 to 65 ms. | A node also aligns while its rounds take over 8 ms on average. The rule itself did not run on those machines. |
+| In `write-tail.sh`, single deletes took 7.0 ms at the leader, against 3.4 ms in the even peak mix. The slowest had waited 7 ms for their proposal. Their leaders had no scanner, and so were below the band, while their journals were busy with other leaders' payloads. | Below the band, a node aligns only if its journal also takes under 1,000 payloads a second. |
+
+### The regression of 3 ms
+
+It is the [processor reserve](processor-reserve.md), not the rounds. These are single runs of one binary on a machine of its own: 12 throttled RAM-backed nodes at the peak share, with TLS.
+
+| Variant | CPU for each operation, µs | Put p50; p99, ms | Journal bytes for each byte |
+|---|---|---|---|
+| Unchanged, with 1.1 active threads on average | 686 | 6.0; 11.9 | 2.19 |
+| All six threads | 1,075 | 5.2; 9.6 | 2.04 |
+| Followers apply at every tick | 696 | 6.1; 12.2 | 2.05 |
+| A write that has waited 0.5 ms shortens the commit window to 1.5 ms | 684 | 5.7; 11.7 | 2.33 |
+
+With one active thread, each of a put's steps on five nodes can wait for up to 1 ms. So 2.3 ms of tail buy 36% of the CPU time, and we keep that trade. Setting `GOMAXPROCS` in a node's environment reverses it.
+
 ## Result, and what is open
 
 Three alternating runs on a machine of its own. The CPU figures include the gateway's changes of the same time.
@@ -67,15 +87,14 @@ Three alternating runs on a machine of its own. The CPU figures include the gate
 | | 6ff2f6d9 | 43e0b100 | Target |
 |---|---|---|---|
 | C1: CPU for each operation, µs | 1,108, 966, 969 | 597, 606, 588 | Half: **missed**, at 0.62. With rounds at the peak share it was 563, 514 and 565 against 1,034, 1,042 and 1,011. |
-| Put p99 there, ms | 11.2, 8.5, 8.5 | 12.0, 11.1, 11.5 | A regression of 3 ms, not traced |
+| Put p99 there, ms | 11.2, 8.5, 8.5 | 12.0, 11.1, 11.5 | A regression of 3 ms, explained above |
 | W5: all devices, by the kernel | 4.10, in earlier runs | 3.59, 3.54, 3.58 | 3.3: **missed** |
 | L1: worst put p99; delete p99, ms | 53, 18, 18; 62, 18, 23 | 18, 18, 17; 21, 21, 18 | 20: kept for puts, still missed for deletes |
 | T1: PUTs a second, 512 connections (at 1f96d9a4) | 22,157, 46,847, 48,736 | 39,849, 47,014, 44,175 | **No gain** |
 | T2: 4 connections (at 1f96d9a4) | 2,227, 2,663, 2,846 | 2,609, 2,973, 3,008 | Kept |
 
 - **L6 is missed.** At 1f96d9a4, five times the share had a write p99 of 36, 32 and 1,122 ms, against 1,516, 55 and 950. No multiple was measured with the final band.
-- **W5.** Journals take 2.00, stripes 1.21, the index 0.22 and metadata 0.06. A code over seven machines would save a *computed* 0.27. It was not built: holders without a replica need their own
-  evidence in elections, and change the redundancy check, purges, drains and `check-stop`. The index and metadata took 0.18 at level 2; the change feed's outbox is one new record for each entry.
+- **W5.** Journals take 2.00, stripes 1.21, the index 0.22 and metadata 0.06. [A wider code](wider-staging-code.md) was computed and not built.
 - **T1.** One slide's leader takes about 90 µs for each put, in a flat profile: lookups of new keys before a filter exists 10%, the seal 12%, the apply 10%, checksums 8% and fragments 3%. A seal verifies each tile twice.
 - **Item (e) is only begun.** An operation of the mix still makes 230 allocations, against 240, and each put has a waiting task.
 - Rare events still make their own clock calls: at 5% of the share, that is most of a put's 58 messages.

@@ -25,5 +25,11 @@ Three quarters of the simulation's seeds fix 3+2, because their tiles are so sma
 | All devices by the counters, which staging's growth raises | 10.6, 10.6, 10.5 | 5.18, 5.32, 5.29 |
 | Put p50, ms | 2.9, 2.7, 2.3 | 9.1, 8.7, 9.1 |
 
-With 0.09 of metadata, 1.21 of capacity bytes and the 0.21 that the index takes at the peak share, the steady sum is a *computed* 4.7. No run was long enough to show it.
-On eight nodes, 9% of the journal's bytes were frames without a payload; their source was not traced. The manifest's two copies take another 0.09.
+One later run of 18 minutes at 29035e4a reached the steady state, with 128 KiB chunks. From its sixth minute on, the counters of `status` rose by **4.66** for each byte: the journal 3.19, capacity disks 1.22, the index 0.15 and metadata 0.10.
+[The journal's bytes by cause](wider-staging-code.md) leave little to gain.
+
+| Not changed | Gain, *computed* | Why not |
+|---|---|---|
+| Save the device counters every 10 s instead of every second | 0.04, and the file system's own writes for a rename | A power failure is promised to lose only a second of counts. |
+| Confirm in one copy of the manifest instead of two | 0.045 | Damage to that copy would bring back an older bound of the journal's end. |
+| No aligned rounds at this rate | None: the put p50 falls from 9 to 3 ms, and 0.2 more is written | W6 would be missed, and the p99 of 15 to 17 ms is within L1. |
