@@ -46,7 +46,7 @@ func (w *tileWriter) prepareWrite(write *state.WriteOperation, precondition *seq
 		return nil
 	}
 	keys, err := w.listExpandedKeys(write, precondition.Keys)
-	if err == nil && len(keys) > 0 && !write.IsRestore() {
+	if err == nil && len(keys) > 0 && (!write.IsRestore() || deletesAnyKey(write, keys)) {
 		err = admitExpansion(w, len(keys), pins)
 	}
 	if err != nil || len(keys) == 0 {
@@ -57,6 +57,14 @@ func (w *tileWriter) prepareWrite(write *state.WriteOperation, precondition *seq
 		return struct{}{}, w.ignoreLostDetails(records, err)
 	})
 	return err
+}
+
+// deletesAnyKey reports whether write has a delete of one of the sorted keys.
+func deletesAnyKey(write *state.WriteOperation, keys []tile.RoutingKey) bool {
+	return slices.ContainsFunc(write.Mutations, func(mutation protocol.Mutation) bool {
+		_, isFound := slices.BinarySearch(keys, tile.NewRoutingKey(write.Bucket, mutation.Key))
+		return isFound && mutation.Kind == protocol.MutationDelete
+	})
 }
 
 // listExpandedKeys returns the sorted keys of the indexed tiles and versions that write changes one by one. It removes the

@@ -4,6 +4,7 @@
 # capacity disks alone. DIRECTORY must be on a disk. Linux only.
 #
 # Usage: amplification.sh DIRECTORY BASE_PORT "CLUSTER_FLAGS" "BENCH_FLAGS"
+# UNDELETE_PERIOD gives the bucket that period.
 set -u
 stripeseal=${STRIPESEAL:-stripeseal}
 cluster=$(mktemp -d /dev/shm/amplification-XXXXXX)
@@ -11,6 +12,11 @@ capacity=$(mktemp -d "$1/amplification-XXXXXX")
 trap '"$stripeseal" cluster down --dir "$cluster" >/dev/null; rm -rf "$cluster" "$capacity"' EXIT
 
 "$stripeseal" cluster up --dir "$cluster" --capacity-dir "$capacity" --base-port "$2" --detach $3 >/dev/null || exit
+if [[ -n ${UNDELETE_PERIOD:-} ]]; then
+  # An empty run creates the bucket.
+  "$stripeseal" bench put --dir "$cluster" --duration 1ns --verify none >/dev/null 2>&1
+  "$stripeseal" bucket set --dir "$cluster" --bucket bench --undelete-period "$UNDELETE_PERIOD" >/dev/null || exit
+fi
 "$stripeseal" bench turnover --dir "$cluster" --json $4 | python3 -c '
 import json, sys
 report = json.load(sys.stdin)

@@ -31,7 +31,8 @@ func escapeNULs(key string) string { return strings.ReplaceAll(key, "\x00", esca
 
 // NewVersionKey returns the key of the version id of the tile key.
 func NewVersionKey(key RoutingKey, id string) RoutingKey {
-	return GetVersionBound(key) + RoutingKey(versionKeyEnd+id)
+	index := key.findSeparator()
+	return key[:index] + versionSeparator + RoutingKey(escapeNULs(string(key[index+1:]))) + versionKeyEnd + RoutingKey(id)
 }
 
 // IsVersion reports whether the key is a version key.
@@ -44,7 +45,7 @@ func (k RoutingKey) SplitVersion() (key RoutingKey, id string) {
 	}
 	index := k.findSeparator()
 	escaped, id, _ := strings.Cut(string(k[index+1:]), versionKeyEnd)
-	return k[:index] + RoutingKey(tileSeparator+strings.ReplaceAll(escaped, escapedNUL, "\x00")), id
+	return k[:index] + tileSeparator + RoutingKey(strings.ReplaceAll(escaped, escapedNUL, "\x00")), id
 }
 
 // GetTileKey returns the first result of SplitVersion.
@@ -59,7 +60,7 @@ func GetVersionBound(bound RoutingKey) RoutingKey {
 	case index < 0:
 		return bound
 	case bound[index] == tileSeparator[0]:
-		return bound[:index] + RoutingKey(versionSeparator+escapeNULs(string(bound[index+1:])))
+		return bound[:index] + versionSeparator + RoutingKey(escapeNULs(string(bound[index+1:])))
 	default:
 		return bound[:index] + GetPrefixEnd(RoutingKey(versionSeparator))
 	}

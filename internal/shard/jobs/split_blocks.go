@@ -104,27 +104,40 @@ func (s *childCopy) pinBlockSegments(blocks []*tileindex.LoadedBlock) (bool, err
 	return true, nil
 }
 
-// dropBlocks removes the blocks that lie wholly in keys, during the split attempt.
+// dropBlocks removes the live and retained blocks that lie wholly in keys, during the split attempt.
 func dropBlocks(term *leadership.Term, keys tile.Range, attempt codec.SplitAttempt) error {
-	for {
-		dropped := &state.DropBlocksOperation{Attempt: attempt}
-		err := term.Index.Read(keys, func(index *tileindex.Reader) {
-			for block := range index.VisitAllBlocks(keys) {
-				if len(dropped.LastKeys) == dropSliceCount {
-					return
-				} else if keys.Contains(block.FirstKey) && keys.Contains(block.LastKey) {
-					dropped.LastKeys = append(dropped.LastKeys, block.GetKey())
-				}
+	for _, isRetained := range [...]bool{false, true} {
+		for after := tile.RoutingKey(""); ; {
+			blockKeys, err := listDroppedBlocks(term.Index, keys, isRetained, after)
+			if err != nil {
+				return err
+			} else if len(blockKeys) == 0 {
+				break
 			}
-		})
-		if err != nil || len(dropped.LastKeys) == 0 {
-			return err
-		}
-		if err := term.CommitWithRetry(dropped, nil); err != nil {
-			return err
-		}
-		if err := term.Sleep(0); err != nil {
-			return err
+			if err := term.CommitWithRetry(&state.DropBlocksOperation{Attempt: attempt, LastKeys: blockKeys}, nil); err != nil {
+				return err
+			}
+			after = blockKeys[len(blockKeys)-1]
 		}
 	}
+	return nil
+}
+
+// listDroppedBlocks returns the keys of one state.DropBlocksOperation, which are above after.
+func listDroppedBlocks(index tileindex.Index, keys tile.Range, isRetained bool, after tile.RoutingKey) (blockKeys []tile.RoutingKey, err error) {
+	rest := tile.Range{Start: max(keys.Start, after.GetTileKey()), End: keys.End}
+	err = index.Read(rest, func(reader *tileindex.Reader) {
+		blocks := reader.VisitRetainedBlocks(rest)
+		if !isRetained {
+			blocks = reader.VisitBlocks
+		}
+		for block := range blocks {
+			if len(blockKeys) == dropSliceCount {
+				return
+			} else if block.GetKey() > after && keys.Contains(block.FirstKey) && keys.Contains(block.LastKey) {
+				blockKeys = append(blockKeys, block.GetKey())
+			}
+		}
+	})
+	return blockKeys, err
 }

@@ -110,37 +110,45 @@ func (b *LoadedBlock) getRecord(key tile.RoutingKey) Record {
 	return Record{Key: key}
 }
 
-// findFirstVersion returns the first indexed version that is not below the version key start and whose tile is in keys, or nil.
-func (s *retainedStore) findFirstVersion(start tile.RoutingKey, keys tile.Range) (first *Record) {
-	for from := keys.Start; first == nil && keys.Contains(from); {
+// findFirstVersion returns the first indexed version of a tile in keys, or nil. It skips those of keys.Start whose IDs are below minID.
+func (s *retainedStore) findFirstVersion(keys tile.Range, minID string) *Record {
+	for from := keys.Start; keys.Contains(from); {
 		stack := s.seekStack(from)
 		if stack == nil || !keys.Contains(max(from, stack[0].FirstKey)) {
 			return nil
 		}
+		var first *LoadedBlock
+		var firstKey orderedKey
 		for _, block := range stack {
 			if !s.loadBody(block) {
 				return nil
 			}
-			if found := block.findFirstVersion(start, keys); found != nil && (first == nil || found.Key < first.Key) {
-				first = found
+			if found, isFound := block.findFirstKey(keys, block.VersionID < minID); isFound && (first == nil || found.key < firstKey.key) {
+				first, firstKey = block, found
 			}
+			if first != nil && firstKey.key == keys.Start {
+				break
+			}
+		}
+		if first != nil {
+			entry := first.body.getEntry(&first.Block, firstKey.ordinal)
+			return &Record{Key: first.getRecordKey(firstKey.key), Exists: true, Entry: entry, Version: first.Version}
 		}
 		from = stack[0].GetRange().End
 	}
-	return first
+	return nil
 }
 
-func (b *LoadedBlock) findFirstVersion(start tile.RoutingKey, keys tile.Range) *Record {
+// findFirstKey returns the first live tile in keys.
+func (b *LoadedBlock) findFirstKey(keys tile.Range, skipsStart bool) (found orderedKey, isFound bool) {
 	sorted := b.body.getKeys()
 	position := sort.Search(len(sorted), func(index int) bool { return sorted[index].key >= keys.Start })
 	for ; position < len(sorted) && keys.Contains(sorted[position].key); position++ {
-		if ordinal := sorted[position].ordinal; b.isLive(ordinal) {
-			if key := b.getRecordKey(sorted[position].key); key >= start {
-				return &Record{Key: key, Exists: true, Entry: b.body.getEntry(&b.Block, ordinal), Version: b.Version}
-			}
+		if found = sorted[position]; b.isLive(found.ordinal) && (!skipsStart || found.key != keys.Start) {
+			return found, true
 		}
 	}
-	return nil
+	return found, false
 }
 
 // VisitRetainedBlocks yields the retained blocks that overlap keys, in key order.

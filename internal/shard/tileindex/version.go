@@ -183,17 +183,20 @@ func (r *Reader) findIndexedVersion(start tile.RoutingKey, stored *Record, keys 
 	if r.ignoresIndexedTiles || r.retained.isEmptyFrom(keys.Start) {
 		return nil
 	}
-	if start.IsVersion() {
-		keys.Start = max(keys.Start, start.GetTileKey())
+	var minID string
+	if keys.Start = max(keys.Start, r.keys.Start); start.IsVersion() {
+		if key, id := start.SplitVersion(); key >= keys.Start {
+			keys.Start, minID = key, id
+		}
 	}
 	if stored != nil {
 		keys.End = tile.GetKeyRange(stored.Key.GetTileKey()).End
 	}
 	// The versions of other tiles than the reader's are not visible.
-	if keys.Start = max(keys.Start, r.keys.Start); keys.End == "" || r.keys.End != "" && r.keys.End < keys.End {
+	if keys.End == "" || r.keys.End != "" && r.keys.End < keys.End {
 		keys.End = r.keys.End
 	}
-	if found := r.retained.findFirstVersion(start, keys); found != nil && (stored == nil || found.Key < stored.Key) {
+	if found := r.retained.findFirstVersion(keys, minID); found != nil && (stored == nil || found.Key < stored.Key) {
 		return found
 	}
 	return nil
@@ -208,13 +211,14 @@ func (r *Reader) FindVersionedKey(keys tile.Range) (key tile.RoutingKey, isFound
 }
 
 func (r *Reader) readVersion(key tile.RoutingKey) Record {
+	found := r.retained.readRecord(key)
+	if found.Exists {
+		return found
+	}
 	c, storedKey := r.openVersions(key)
 	c.isPositioned = false
-	value, isFound := c.iterator.Find(storedKey)
-	if !isFound {
-		return r.retained.readRecord(key)
+	if value, isFound := c.iterator.Find(storedKey); isFound {
+		r.err = cmp.Or(r.err, found.decodeValue(value))
 	}
-	found := Record{Key: key}
-	r.err = cmp.Or(r.err, found.decodeValue(value))
 	return found
 }

@@ -400,9 +400,24 @@ func TestRestoreCompletesNoSlideThatHadChangedAfterItsMarker(t *testing.T) {
 
 // The version of an indexed tile takes far more of the SSDs than its block did, unless its whole slide is deleted.
 func TestDeleteOfIndexedTilesLeavesSSDSpaceForTheirRestore(t *testing.T) {
+	t.Run("partial prefixes", func(t *testing.T) {
+		runWithSmallSSDs(t, func(h *slideHistory, slide string, _ time.Time) (int, error) {
+			return h.sender.client.DeletePrefix(background, undeleteBucket, slide+"12/", time.Time{})
+		})
+	})
+	t.Run("restore", func(t *testing.T) {
+		runWithSmallSSDs(t, func(h *slideHistory, slide string, emptyAt time.Time) (int, error) {
+			counts, err := h.sender.client.Restore(background, undeleteBucket, client.Selection{Prefix: slide}, emptyAt)
+			return counts.DeletedCount, err
+		})
+	})
+}
+
+// runWithSmallSSDs deletes and restores whole slides. It then calls deleteTiles for all of them in parallel, which must be refused.
+func runWithSmallSSDs(t *testing.T, deleteTiles func(h *slideHistory, slide string, emptyAt time.Time) (deletedCount int, err error)) {
 	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
-		// The slides are deleted in parallel.
 		const slideCount, tileCount = 8, 8 * 1000
+		emptyAt := h.getLastSnapshot().takenAt
 		var tiles []client.Tile
 		for index := range slideCount {
 			tiles = append(tiles, h.newSlide(fmt.Sprint(h.name, "/slide-", index), tileCount/slideCount)...)
@@ -428,10 +443,9 @@ func TestDeleteOfIndexedTilesLeavesSSDSpaceForTheirRestore(t *testing.T) {
 		}
 		h.deletePrefix(background, "")
 		h.requireRestore(intact, &client.RestoreCounts{RestoredCount: tileCount})
-		// No prefix is that of a whole slide.
 		counts, failures := make([]int, slideCount), make([]error, slideCount)
 		sched.RunLimited(h.Main, slideCount, slideCount, func(index int) {
-			counts[index], failures[index] = h.sender.client.DeletePrefix(background, undeleteBucket, fmt.Sprint(h.name, "/slide-", index, "/12/"), time.Time{})
+			counts[index], failures[index] = deleteTiles(h, fmt.Sprint(h.name, "/slide-", index, "/"), emptyAt)
 		})
 		deletedCount, err := 0, errors.Join(failures...)
 		for _, count := range counts {
