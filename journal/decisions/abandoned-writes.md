@@ -252,6 +252,7 @@ and its new timing removed that margin. The age now includes the longest tick.
 
 That was not enough. In one CI run, `TestAgeOfAConnectionIsNeverTooSmall` saw 8 ms of ticks after 18.4 ms. One processor advances the tick count, and the others take over only after five of their own ticks,
 so a host that stalls this processor stops the count. The coarse clock advances with the count, so its distance from the precise clock measures the lag, and both ages now include it. The test is unchanged.
+On the loaded test machine, with a tick of 4 ms, the lag was above 10 ms in 9,235 of 1,034,138 samples, and at most 24 ms.
 
 # Later changes
 
