@@ -92,11 +92,11 @@ func (f *objectFixture) waitForLiveBytes(expected int) {
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
 		current, err := f.cluster.GetStatus(f.Context())
 		f.requireNoError(err)
-		if current.LiveBytes == int64(expected) {
+		if current.HasAllShards() && current.LiveBytes == int64(expected) {
 			return
 		}
 		if time.Now().After(deadline) {
-			f.Fatalf("live_bytes = %d, expected %d", current.LiveBytes, expected)
+			f.Fatalf("live_bytes = %d with the problems %q, expected %d", current.LiveBytes, current.Problems, expected)
 		}
 	}
 }
@@ -458,8 +458,11 @@ func checkOverwrittenRead(f *objectFixture) {
 	output, err := f.sdk.GetObject(f.Context(), &awss3.GetObjectInput{Bucket: &objectBucket, Key: new("key"), Range: new("bytes=0-")})
 	f.requireNoError(err)
 	defer output.Body.Close()
-	f.putObject("key", generateContent(5<<20))
-	f.waitForLiveBytes(5 << 20)
+	replacement := generateContent(5 << 20)
+	f.putObject("key", replacement)
+	f.requireContent("key", "", replacement)
+	f.waitForLiveBytes(len(replacement))
+	f.requireContent("key", "", replacement)
 	if received, err := io.ReadAll(output.Body); err == nil || !bytes.HasPrefix(content, received) {
 		f.Fatalf("read %d bytes with error %v, expected a part of the old version and an error", len(received), err)
 	}
