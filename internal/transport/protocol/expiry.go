@@ -61,7 +61,7 @@ func (r *DeletePrefixResponse) Encode() [][]byte {
 func (r *DeletePrefixResponse) Decode(reader *wire.Reader) {
 	r.DeletedCount, r.Cursor = reader.Int(math.MaxInt32), readCursor(reader)
 	if reader.Len() > 0 {
-		r.OldestKeptAt = int64(reader.Uvarint())
+		r.OldestKeptAt = int64(reader.Int(math.MaxInt64))
 	}
 }
 

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
@@ -95,7 +98,9 @@ func FuzzDecode(f *testing.F) {
 			request.HasLevel3 = true
 			encoded = request.Append(encoded)
 		}
-		if actual, err := decodeLike(expected, encoded); err != nil || !reflect.DeepEqual(actual, expected) {
+		// CBOR omits an empty slice, which is then decoded as nil.
+		actual, err := decodeLike(expected, encoded)
+		if err != nil || !cmp.Equal(actual, expected, cmpopts.EquateEmpty(), cmp.Exporter(func(reflect.Type) bool { return true })) {
 			t.Errorf("decoded %+v and %v, expected %+v", actual, err, expected)
 		}
 	})
