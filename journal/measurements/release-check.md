@@ -30,6 +30,9 @@ known_01 times out, probably because the gateway delays its 503 by the signer's 
 | `pip install git+file://` | The tutorial's job, and the example job | Passes |
 | Another Go module, by `replace` | `Upload`, the change feed, `GetBatch`, expiry by a rule, `Restore` | Passes |
 
+The Python package of `6ff2f6d9` passes 100 of its own tests (client, transfers, Zarr, PyTorch, write outcomes and conditions) against the new nodes. The other one is an expected failure that no longer fails.
+No flag, configuration key, field of `status --json` or metric of `6ff2f6d9` is gone, by a comparison of the help texts and the sources.
+
 PyPI was not reachable, so the Python dependencies came from conda-forge. The archives for Windows and macOS were built, and not run. systemd and a second machine were not used.
 `python/tests/test_example.py` is the example with a pyramid, an OME-Zarr and a dead node, and `test/python` runs it in CI.
 
