@@ -66,7 +66,7 @@ measure_peer_native() {
   "$peers/stop.sh" "$cluster" KILL
   rm -rf "$cluster"
 }
-measure_u1() { "$scripts/upload.sh" "$STRIPESEAL" "$TMPDIR" --throttle --capacity-size 2GiB 2>&1 | grep -i 'a second\|/s\|all_devices\|error' | cut -c1-120; }
+measure_u1() { "$scripts/upload.sh" "$STRIPESEAL" "$TMPDIR" --throttle --capacity-size 2GiB 2>&1 | grep -o '[0-9]* files/s\|"all_devices":....\|.*error.*' | paste -sd' '; }
 measure_u2() {
   start_cluster --throttle --tls
   "$STRIPESEAL" bench peak --dir "$cluster" --s3 --scanners 200 --peak-multiple 1 --size 512MiB --ramp 2s --duration 34s &>/dev/null &
@@ -97,6 +97,7 @@ measure_peer_tools() {
   rm -rf "$cluster"
 }
 measure_layouts() { "$scripts/layouts.sh" "$TMPDIR" "$BASE_PORT" "deepzoom uuid single-frame" 100000 "" | tr -s ' '; }
+measure_uneven() { "$repository/test/scale/uneven-keys.sh" "$STRIPESEAL" put-even put-flat put-slide | grep -o '^put.*failed\|handoff.*' | paste -sd' '; }
 # measure_w2_faults kills two random nodes for 5 s, every 15 s.
 measure_w2_faults() {
   start_cluster --nodes 24 --shards 8 --chunk-size 128KiB --cache-size 32MiB --volatile-writes
