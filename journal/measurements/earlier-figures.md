@@ -1,0 +1,117 @@
+# Figures of earlier versions that were not repeated
+
+These were in docs/ until version 3. They are of version 2 or 2.1 unless they say version 1, on the machine of [Performance](../../docs/performance.md).
+
+## Capacity amplification
+
+On 12 nodes, waves with turnovers of 5 reclaim times (`--reclaim-time 5s`, `--rate 3000`) cost 1.67, and 1.82 in the worst turnover. Uniform deletes cost 1.61 and 1.81 (version 1).
+On an overloaded machine, whole studies cost 1.27, because starved leaders abandon stripes.
+
+## Journal bytes at low rates
+
+For each byte put through S3: 7.4 for one client without pauses on 8 nodes; 16.4, and 2.3 of metadata, for 2 puts a second on 5 nodes.
+
+## TLS
+
+In version 1, TLS added 9% to the node CPU of an S3 GET, 18% to an S3 PUT, 26% to a batch get and 31% to a direct seal.
+
+## Write tail on separate machines
+
+A node with 10 million index entries that lost its SSD is whole again after 18 s (14 to 39) at the peak share, with no put refused
+(`test/measure/snapshots.sh /dev/shm 16000 10000000 35`, five nodes on a busy machine).
+
+| [Separate 6-core machines](fleet-through-s3.md#against-version-1-on-24-machines) with TLS, 192 shards and 14 million tiles, without a wave; the median of six clients | Version 2 | Version 1 |
+|---|---|---|
+| Put p99 at 5% of the load, in the median second | 27 (24 to 38) | 22 (20 to 22) |
+| Put p99 before the failure | 71 (60 to 72) | 33 (28 to 58) |
+| Put p99 in the repair | 122 (106 to 144) | 4,882 (1,913 to 5,046) |
+| Refused writes | 0 | 3,246 (0 to 5,276) |
+| Longest put, s | 0.82 (0.80 to 0.83) | 5.7 (2.5 to 6.1) |
+| Seconds to full redundancy, with a repair delay of 10 s | 74 in one run; over 76 and over 106 in the others | 65 (57 to 79) |
+
+Puts in a healthy cluster are slower than in version 1, which waits for three machines and not five. The last tenth of a repair can be slow.
+
+## Stalls
+
+Version 1, by the [fault harness](../../docs/internals/testing.md#running-the-harness) on 12 nodes: the longest latency of a request during a fault, without purges, prefix deletes and requests to a failed node's own gateway.
+One machine ran each fault at least 7 times. Separate machines (2 cores, a round trip of 2 ms) ran it once.
+
+| Fault | Failed requests | One machine: median, maximum (s) | Separate machines (s) |
+|---|---|---|---|
+| Two nodes are killed, or lose power | 0 | 0.29, 0.35 | 1.15 |
+| Two are paused, or cut off | 0 | 0.72, 0.83 | 0.75 |
+| Two have flipped bytes in their journals, indexes or chunks | 0 | 0.30 to 0.60, **1.75** | |
+| Rolling restart | 0 | 0.09, 0.27 | |
+| All are killed, or lose power | 4 in 7 faults on one machine | 2.50, 5.00 | 1.60 |
+
+## Viewports beside bulk readers
+
+`DURATION_SECONDS=12 test/measure/isolation.sh /dev/shm 12000 ARGUMENTS` runs the peak share through S3 on 12 throttled, RAM-backed nodes, on an otherwise idle machine.
+The bulk readers have their own process and their own 4 GiB of slides, and the viewers' credential. A row without ranges is one run.
+
+| Arguments | Viewport p50, ms | p99 of the run | p99 of the worst second | Samples/s, of 5,960 seeks |
+|---|---|---|---|---|
+| `"--samplers 512"` | 18 | 37 | 40 | 4,473 |
+| `"--samplers 2048 --bulk-scans 24"`, for 8 s | 24 (23 to 26) | 49 (48 to 57) | 62 (53 to 65) | 4,101 (3,895 to 4,106) |
+| The same with `shared`, on the viewers' own slides | 26 (24 to 26) | 57 (55 to 65) | 68 (63 to 80) | 4,103 (4,098 to 4,103) |
+| `"--samplers 2048" down` | 20 | 50 | 58 | 3,063 |
+| `"--samplers 2048" repair` | 21 | 60 | 120 | 2,976 |
+
+With a node down, a sample costs about 1.6 seeks. Disks are shared by class, and processors are not: when other work saturated the machine, the second row's p99 was 168 ms.
+
+## Python
+
+`test/measure/python_rates.py warm`, `cold` and `shuffle`: tiles a second from 12 RAM-backed nodes, with every tile verified. The cold columns and SeaweedFS are from a busy machine, and the rest from an idle one.
+Cold means `--throttle --cache-size 16MiB` after a restart. The S3 clients have their best setting: boto3 1.43 with 1 to 16 threads, and tensorstore 0.1.82 with 32 or 128 requests.
+
+| One process reads one slide | Warm, 6 KB | Warm, 200 KB | Cold, 6 KB | Cold, 200 KB |
+|---|---|---|---|---|
+| `iterate_batch` | 72,600 (72,300 to 75,700) | 4,640 (4,580 to 4,910) | 26,900 (24,700 to 33,400) | 849 (841 to 887) |
+| `scan` | 65,500 (63,600 to 68,400) | 4,970 (4,870 to 5,280) | 29,200 (27,800 to 31,400) | 1,600 (1,540 to 1,970) |
+| boto3 | 499 (494 to 533) | 441 (431 to 460) | 272 (226 to 288) | 221 (221 to 277) |
+| tensorstore | 30,900 (24,500 to 31,800) | 10,400 (7,940 to 11,500) | 9,100 (9,050 to 10,700) | 2,110 (1,810 to 2,180) |
+| boto3 on SeaweedFS | 328 (200 to 344) | 282 (176 to 290) | It has no throttle | |
+| tensorstore on SeaweedFS | 2,600 (1,990 to 2,880) | 4,350 (767 to 6,650) | | |
+
+## Import
+
+`test/measure/import.sh` copies slides from a store on the same machine into 12 nodes, all RAM-backed and warm. rclone has 64 transfers, and copies one slide. Figures are tiles a second.
+
+| Source | `import` | `rclone copy` | Ratio | Nothing to copy |
+|---|---|---|---|---|
+| Stripeseal, 510,000 tiles | 118,000 (74,200 to 124,000) | 4,890 (2,610 to 4,960) | 25x (24x to 28x) | 200,000 |
+| SeaweedFS, 40,000 tiles | 13,200 (12,400 to 13,600) | 3,900 (3,750 to 4,020) | 3.4x | 44,000 |
+| MinIO, 40,000 tiles | 9,810 (9,600 to 12,300) | 3,550 (2,690 to 3,900) | 3.2x | 29,000 |
+
+The aim of 20x is **missed** without batch reads: plain GETs of the load generator get 23,000 tiles a second from that SeaweedFS, and 22,000 from that MinIO.
+An import writes 1.25x to the capacity disks and 0.05x (0.05 to 0.12) to the SSDs, where rclone writes 4.4x (4.0 to 4.5) at 1,200 tiles a second; busy.
+
+## Audit log
+
+`test/measure/audit.sh 15000`: the peak share through S3 for 30 s, on four clusters of 8 RAM-backed nodes that share 32 cores. Medians of three
+alternating runs with and without the log. The runs of one version differ by up to 9% in CPU and 8% in SSD bytes, so most of these changes are noise.
+
+| Workload | Node CPU | SSD bytes | Size of the log for each logical byte |
+|---|---|---|---|
+| Deep Zoom | -1.1% | -1.0% | 0.02% |
+| The same, and 2,000 denied requests a second | +0.7% | -0.2% | 0.13% |
+| Flat keys | -2.1% | +0.1% | 0.001% |
+| One directory for each tile | +2.8% | +0.8% | 1.4% |
+
+## Key layouts
+
+`test/measure/layouts.sh /dev/shm 17000 "deepzoom uuid single-frame" "10000 100000" "200 2000"`: 6 RAM-backed nodes on 32 cores, one slide of 1,000 B tiles,
+the Go client. Thousands of tiles a second, median of three runs.
+
+| [Layout](../../docs/bench.md) | Tiles | Put | Upload | Get | List | Prefix delete | Delete page by page |
+|---|---|---|---|---|---|---|---|
+| `deepzoom` | 10,000 | 60 | 89 | 1,503 | | 87 | 65 |
+| | 100,000 | 70 | 275 | 1,381 | 442 | 111 | 64 |
+| `uuid` | 10,000 | 27 | 74 | 1,002 | | 212 | 37 |
+| | 100,000 | 26 | 192 | 872 | 163 | 282 | 45 |
+| `single-frame` | 10,000 | 26 | 66 | 1,029 | | 142 | 33 |
+| | 100,000 | 26 | 150 | 837 | 114 | 169 | 33 |
+
+With one directory for each tile, a listing asks every shard for each page, and all puts of a bucket pass through the one shard of its catalog.
+The listings are from a separate series. That of `single-frame` is 3.9 times slower than DeepZoom's, and **misses** the limit of 3.
+Creating 200 buckets takes 0.75 s, and 2,000 take 8.0 to 9.8 s.
