@@ -105,14 +105,16 @@ func (c *Client) eraseDeleted(ctx context.Context, request protocol.PurgeRequest
 		return PurgeResult{}, err
 	}
 	var counts protocol.PurgeCounts
-	if err := c.abortUploadsOf(ctx, request); err != nil {
+	// Without the verb read, the part table of a retained object is denied. The second call follows its removal.
+	hadUndeletePeriod := c.hasUndeletePeriod(request.Bucket)
+	if err := c.abortUploadsOf(ctx, request); err != nil && (!errors.Is(err, ErrDenied) || !hadUndeletePeriod) {
 		return PurgeResult{}, err
 	}
 	for attempt := 1; ; attempt++ {
 		result, err := c.purgeOnce(ctx, request)
 		counts.Add(result.Receipt.PurgeCounts)
 		// The pieces of a retained object are unused only once a purge has removed it.
-		if err == nil && attempt == 1 && c.hasUndeletePeriod(request.Bucket) {
+		if err == nil && attempt == 1 && (hadUndeletePeriod || c.hasUndeletePeriod(request.Bucket)) {
 			if err := c.abortUploadsOf(ctx, request); err != nil {
 				return PurgeResult{}, err
 			}

@@ -36,7 +36,7 @@ to a retry. With a delay of seconds, a retry after a minute can get 500. The fin
 
 ## Undelete
 
-A bucket with an undelete period expands its tiles before it changes them; see undelete.md. Retained blocks could start at `blockEffects.deleteBlocks`.
+A bucket with an undelete period expands its tiles before it changes them, except in the delete of a whole slide; see retained-blocks.md.
 
 ## Later measurements
 
