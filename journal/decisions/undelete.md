@@ -84,6 +84,6 @@ every 1.25 s often divides a slide. A run of uniform deletes on 12 nodes with `-
 
 - Versions do not count toward a split. The guard sees only the leader's SSD. See also the open items of retained-blocks.md.
 - A restore asks every shard. It was timed on 5 to 9 shards, and never under ingest or with throttled disks.
-- A restore does not check the pieces of a large object; `unreadable` does. No test covers a retained object whose pieces a recovery has removed.
+- A restore does not check the pieces of a large object; `unreadable` does.
 - A purge under whose prefix a live large object lies needs the verb `read` beside `admin`, in any bucket. It fails with a denial.
 - A legal hold does not extend the period of the tiles that were deleted before it.

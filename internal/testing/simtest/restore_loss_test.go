@@ -14,6 +14,7 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
@@ -158,6 +159,34 @@ func TestRestoreCompletesNoSlideWithADeniedKey(t *testing.T) {
 			if deniedCount > 0 {
 				h.Require(owner.ReleaseLegalHolds(background, undeleteBucket, hold))
 			}
+		}
+	})
+}
+
+// A recovery can take the shards of an object and of its pieces back to different times.
+func TestUnreadableListsARetainedObjectWithoutAPiece(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 3, Settings: clustermap.Settings{ChunkSize: 16 << 10}}, func(r *trial) {
+		owner := r.observer.client
+		r.Require(owner.CreateBucket(background, scratchBucket))
+		r.Require(getError(owner.PutObject(background, scratchBucket, newObject(uploadKey, r.newObjectContent(600_000)))))
+		r.deleteMiddlePiece()
+		r.Require(getError(owner.PutObject(background, scratchBucket, newObject("intact", r.newObjectContent(600_000)))))
+		r.Require(owner.SetBucketSettings(background, scratchBucket, client.BucketSettings{UndeletePeriod: new(time.Hour)}))
+		r.Require(findResultError(owner.DeleteBatch(background, scratchBucket, []string{uploadKey, "intact"})))
+		// Later tiles fill the stripes of the pieces that are still staged.
+		for index := range 12 {
+			r.Require(r.observer.putTiles(background, r.newSlide(fmt.Sprint("filler-", index), 40)...))
+		}
+		r.Sleep(checkpointTime)
+		loseSSDs(r.Machines[:3])
+		scenario, output := &recoveryScenario{Cluster: r.Cluster}, &strings.Builder{}
+		scenario.runRecovery(true, "Recovered groups")
+		r.Sleep(20 * time.Second)
+		r.Require(scenario.newCommand(output).PrintUnreadable(background, true))
+		listed := slices.DeleteFunc(slices.Collect(strings.Lines(output.String())), func(line string) bool { return !strings.HasPrefix(line, scratchBucket) })
+		if expected := fmt.Sprintf("%s\t%q\tretained\n", scratchBucket, uploadKey); !slices.Equal(listed, []string{expected}) {
+			r.Fatalf("the listed tiles are %q, expected %q", listed, expected)
 		}
 	})
 }
