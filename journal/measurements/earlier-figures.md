@@ -115,3 +115,15 @@ the Go client. Thousands of tiles a second, median of three runs.
 With one directory for each tile, a listing asks every shard for each page, and all puts of a bucket pass through the one shard of its catalog.
 The listings are from a separate series. That of `single-frame` is 3.9 times slower than DeepZoom's, and **misses** the limit of 3.
 Creating 200 buckets takes 0.75 s, and 2,000 take 8.0 to 9.8 s.
+
+## 300 nodes
+
+`idle` and `faults` are from three RAM-backed runs on a quiet machine, and the other phases from version 1.
+
+| Phase, 300 nodes | Result |
+|---|---|
+| `idle` | 1.5 cores in all; 27 MiB for each node |
+| `listing` | Median 2.1 ms for a page of 1,000 keys, and 21 ms for a prefix delete of 2,000 tiles. On 12 nodes: 2.3 and 15 ms. |
+| `outage` | With three adjacent nodes down, listings and prefix deletes in the other shards had no error |
+| `turnover` | 1.31 capacity bytes for each logical byte over 5 turnovers of random waves; 50% dead at the end |
+| `faults`: the peak mix at 30,000 tiles a second, an expiry wave, and three pairs of adjacent nodes killed | All served. The longest stall was 0.38 s (0.33 to 0.59), with `MODE=single`. On a slower machine, this load is not served. |

@@ -16,7 +16,7 @@ Every run is listed in its order. `targets.sh NAME` has each command. No run gav
 | W4 | 1.4 | 24 nodes 1.24, 1.24, 1.24; 12 nodes 1.30 | 1.24, 1.24, 1.24; 1.33 | db645681, busy, on the disk | Kept |
 | R1 | 100 ms | 53, 54, 51 | 52, 49, 53. Samplers had 1, 5 and 0 refusals, against none. | db645681, idle | Kept |
 | T3 | 605,000 for 30 s | All served; 602,677, 603,057, 603,249 with the last requests | All served; 600,820, 602,660, 599,578 | db645681, idle | Kept, with longer tails: see below |
-| R2 | 100x boto3 | Not repeated; 131x to 145x when it was released | Key list 60,528, 65,115, 61,604; boto3 515, 550, 590: 118x, 118x, 104x | 8c7a4db5 or a little later, idle | Kept |
+| R2 | 100x boto3 | Not repeated; 131x to 145x when it was released | Key list 60,528, 65,115, 61,604; boto3 515, 550, 590: 118x, 118x, 104x | bb94f991, idle | Kept |
 | R3 | 20x | Not repeated; 22.5x | 8 workers 154,871, 160,335, 159,899: 26x to 27x | The same | Kept |
 | D2 | 2% | Not repeated | 1.00% for 6,000 stripes, and 0.94% after 24 repairs (`TestSixRandomFailuresRarelyLoseAStripe`) | 5e7ecadf, computed | Kept |
 
