@@ -16,11 +16,13 @@ Only the chosen ones were built.
 | History of a restore | A gap, which takes everything from the next state, so it needs only keys | Aliases need each tile's time and attributes, and so a second reference to the page. |
 | Log entry of a restore | One mutation for each tile, as before, and the list of blocks | Naming only blocks would be faster, but fences, the write history, the audit log, the feed and the counts would each need a second path. |
 | Overlaps | Ranges are equal or disjoint; any other block is expanded | Arbitrary overlaps need an interval index, or a scan to the end of the locality for each lookup. |
-| Splits and purges | They suspend the retaining and restoring of blocks, and writes then go tile by tile | A split would have to copy blocks in its catch-up rounds. Making the delete wait fails requests while a split is stuck. |
+| Splits and purges | They suspend the retaining and restoring of blocks, and a write goes tile by tile after a wait of 1 s | A split would have to copy blocks in its catch-up rounds. An unlimited wait fails requests while a split is stuck. |
 
 ## Result
 
 The same script: all 250,000 tiles are deleted in 0.5 s, and the index stays at 18.4 MB. The restore took 18 s, and left 32 MB. That was before its log entries lost the attributes, which I did not time again.
+
+34 slides of 30,000 tiles in two shards, in one run: the delete took 0.14 s and the restore 9.2 s, and all 1,019,392 indexed tiles stayed indexed.
 
 One slide of 100,000 indexed tiles, five nodes in RAM, at load averages of 50 to 75. The binaries alternated three times, with three rounds of delete and restore each. Only the first round of the old one has an indexed slide.
 
@@ -43,6 +45,6 @@ The restore is slower, by an amount that the load hides. A profile showed the pl
 ## Open
 
 - These still expand: slides of up to 64 tiles, a slide that an expiry's cutoff divides, flat directories that expire continuously, and the deletes of a restore.
-- A delete during a split, or beside a write to its slide, expands without waiting.
+- A delete or a restore expands one slice each second during a split, and without a wait beside a write to its slide.
 - Expanded versions are never indexed again.
 - Each restore of a block adds a gap with a copy of its whole body, and each lookup searches every block of the stack.

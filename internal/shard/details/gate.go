@@ -5,10 +5,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 )
+
+const maxSuspensionWait = time.Second
 
 // gate keeps apart the changes that need tiles to stay expanded, and those that add or delete whole blocks. The
 // latter never wait, so a write waits for at most their commit.
@@ -20,6 +23,8 @@ type gate struct {
 	locks []*rangeLock
 	// suspensionCount is the callers of SuspendBlockMoves that have not resumed.
 	suspensionCount int
+	// resumed is set when the last of them has.
+	resumed *sched.Event
 }
 
 type rangeLock struct {
@@ -60,9 +65,15 @@ func (g *gate) TryLockRanges(ranges ...tile.Range) (release func()) {
 	return g.addLock(ranges)
 }
 
-// TryLockForBlockMove is TryLockRanges for a write that retains or restores blocks. It also returns nil during a suspension.
+// TryLockForBlockMove is TryLockRanges for a write that retains or restores blocks. It also returns nil if a suspension
+// lasts for maxSuspensionWait. That wait limits the rate at which the callers expand tiles instead.
 func (g *gate) TryLockForBlockMove(ranges ...tile.Range) (release func()) {
 	g.mutex.Lock()
+	if resumed := g.resumed; g.suspensionCount > 0 {
+		g.mutex.Unlock()
+		resumed.Wait(context.Background(), g.scheduler, maxSuspensionWait)
+		g.mutex.Lock()
+	}
 	defer g.mutex.Unlock()
 	if g.suspensionCount > 0 {
 		return nil
@@ -73,7 +84,9 @@ func (g *gate) TryLockForBlockMove(ranges ...tile.Range) (release func()) {
 // SuspendBlockMoves returns once no block is retained or restored. None is until resume is called.
 func (g *gate) SuspendBlockMoves() (resume func()) {
 	g.mutex.Lock()
-	g.suspensionCount++
+	if g.suspensionCount++; g.suspensionCount == 1 {
+		g.resumed = &sched.Event{}
+	}
 	locks := slices.Clone(g.locks)
 	g.mutex.Unlock()
 	for _, held := range locks {
@@ -82,7 +95,9 @@ func (g *gate) SuspendBlockMoves() (resume func()) {
 	return func() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		g.suspensionCount--
+		if g.suspensionCount--; g.suspensionCount == 0 {
+			g.resumed.Set()
+		}
 	}
 }
 
