@@ -35,6 +35,9 @@ One slide of 100,000 indexed tiles, five nodes in RAM, at load averages of 50 to
 
 The restore is slower, by an amount that the load hides. A profile showed the plan building a version key for each block of a stack and each tile. I removed that, and could not measure the gain.
 
+Capacity amplification by `amplification.sh` on 24 nodes, with a period of 5 s, one run each at load averages of 85 to 235. Whole studies: 1.228 with slide indexes and the period, 1.221 with only the period, 1.214 with only slide indexes.
+The period adds about 20 MiB of checkpoints and 10 MiB of compaction to 2.9 GiB. Uniform deletes: 1.535 against 1.516. Waves: 1.577, with one turnover at 1.96 (1.84 in an earlier run without slide indexes). Overwrites: 1.413.
+
 ## What failed
 
 - The kinds 0xe9 and 0xea were adjacent to that of versions, so the erase pattern of a purge gave Pebble an empty span, and real nodes ended. The simulation has no Pebble; `test/compatibility` found it.
