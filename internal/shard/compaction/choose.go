@@ -52,9 +52,15 @@ type Conditions struct {
 	// StripeCapacity is the tile bytes that fit one stripe beside their directory. Survivors under
 	// MinStripeBytes get a stripe with smaller chunks.
 	StripeCapacity, MinStripeBytes int
-	ReclaimTime                    time.Duration
-	FillPercent                    int
+	// MinJobBytes is the result of GetMinJobBytes.
+	MinJobBytes int
+	ReclaimTime time.Duration
+	FillPercent int
 }
+
+// GetMinJobBytes returns the live bytes below which a job's fixed cost matters: the headers and padding of its chunks,
+// and a checkpoint. A smaller job takes poorer victims too, and waits for the budget to fund them until it is overdue.
+func GetMinJobBytes(stripeCapacity int) int { return min(stripeCapacity*3/4, 512<<10) }
 
 // IsDue reports whether a segment is at least one third dead.
 func IsDue(tileBytes, liveBytes int) bool {
@@ -158,16 +164,25 @@ func packJob(candidates []Candidate, conditions *Conditions, isEligible func(*Ca
 	var victims []int
 	var liveBytes int
 	var cost int64
+	var lacksBudget, hasOverdueVictim bool
 	for _, index := range eligible {
 		candidate := &candidates[index]
 		// The next job would take an unavoidable candidate at once, and every stripe costs padding.
 		isPoor := !conditions.isUnavoidable(candidate) && candidate.getDeadFraction() < candidates[eligible[0]].getDeadFraction()-maxDeadFractionSpread
-		if len(victims) == MaxVictimCount || (isPoor && liveBytes >= conditions.MinStripeBytes && len(victims) > 0) {
+		if len(victims) == MaxVictimCount || (isPoor && liveBytes >= max(conditions.MinStripeBytes, conditions.MinJobBytes) && len(victims) > 0) {
 			break
 		}
-		if len(victims) == 0 || (liveBytes+candidate.LiveBytes <= conditions.StripeCapacity && isFunded(candidate, cost+candidate.estimateCost())) {
+		switch {
+		case len(victims) > 0 && liveBytes+candidate.LiveBytes > conditions.StripeCapacity:
+		case len(victims) > 0 && !isFunded(candidate, cost+candidate.estimateCost()):
+			lacksBudget = true
+		default:
 			victims, liveBytes, cost = append(victims, index), liveBytes+candidate.LiveBytes, cost+candidate.estimateCost()
+			hasOverdueVictim = hasOverdueVictim || conditions.isOverdue(candidate)
 		}
+	}
+	if lacksBudget && liveBytes < conditions.MinJobBytes && !hasOverdueVictim {
+		return nil
 	}
 	return victims
 }

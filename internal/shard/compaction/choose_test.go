@@ -64,3 +64,27 @@ func TestChoose(t *testing.T) {
 		t.Errorf("chose %d victims, expected %d", len(indexes), MaxVictimCount)
 	}
 }
+
+func TestSmallJobWaitsForMoreVictims(t *testing.T) {
+	for name, test := range map[string]struct {
+		sinceDue    time.Duration
+		budgetBytes int64
+		expected    []int
+	}{
+		"the budget funds one victim": {time.Minute, 900, nil},
+		"the victim is overdue":       {5 * time.Minute, 900, []int{0}},
+		"a poor victim fills the job": {time.Minute, 1e6, []int{0, 1}},
+	} {
+		candidates := []Candidate{
+			{TileBytes: 1000, LiveBytes: 400, StoredBytes: 1200, SinceLastDelete: time.Minute, SinceDue: test.sinceDue},
+			{TileBytes: 1000, LiveBytes: 550, StoredBytes: 1200, SinceLastDelete: time.Minute, SinceDue: test.sinceDue},
+		}
+		indexes, _ := Choose(candidates, Conditions{
+			BudgetBytes: test.budgetBytes, Cluster: Allowance{Bytes: test.budgetBytes},
+			StripeCapacity: 1000, MinStripeBytes: 100, MinJobBytes: GetMinJobBytes(1000), ReclaimTime: 10 * time.Minute,
+		})
+		if !slices.Equal(indexes, test.expected) {
+			t.Errorf("%s: chose %v, expected %v", name, indexes, test.expected)
+		}
+	}
+}

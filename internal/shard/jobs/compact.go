@@ -118,6 +118,7 @@ func (c *compactor) getConditions(clusterMap *clustermap.Map) (compaction.Condit
 		stripeCapacity = 0 // A job then has one victim.
 	}
 	return compaction.Conditions{
+		MinJobBytes:    compaction.GetMinJobBytes(stripeCapacity),
 		StripeCapacity: stripeCapacity,
 		MinStripeBytes: limits.getMinBytes(),
 		ReclaimTime:    clusterMap.Settings.ReclaimTime,
