@@ -5,16 +5,19 @@ import (
 	"net"
 
 	"stripeseal/internal/gateway/s3"
+	"stripeseal/internal/gateway/sigv4"
 	"stripeseal/internal/monitoring/operations"
 )
 
 // startGateway serves s3_address before the node has started, so that probes get an answer. The
 // returned function gives the started node to the gateway and to p.service.
 func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err error) {
+	hasWrongClock := func() bool { return p.node.Load().Clock.GetMajorityError().Abs() > sigv4.MaxClockSkew }
 	p.gateway = s3.NewServer(s3.Config{
 		Logger: p.logger, TLS: tlsConfigs.S3, Domains: p.config.S3Domains, ExtraHandler: p.service, GetTime: p.getTime, Audit: p.audit,
 		HasCurrentCredentials: func() bool { return p.node.Load().Agent.HasCurrentCredentials() },
 		IsCongested:           func() bool { return p.node.Load().Prober.IsCongested() },
+		HasWrongClock:         hasWrongClock,
 		OnWriteArrival:        func() { p.node.Load().Clock.RequestSamples() },
 	})
 	if p.config.S3Address != "" {
@@ -33,7 +36,7 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 		p.service.Attach(operations.Node{
 			ID: running.Identity.NodeID, Maps: running.Agent, GetDeviceCounters: running.GetDeviceCounters,
 			Logger: p.logger, SSD: running.config.SSD, IsSSDHung: running.IsSSDHung, GetRefusal: running.Shards.GetRefusal,
-			IsDemoted:       running.Prober.IsDemoted,
+			IsDemoted: running.Prober.IsDemoted, HasWrongClock: hasWrongClock,
 			GetDiskStatuses: running.GetDiskStatuses, GetJournalUsage: running.Host.GetJournalUsage,
 			GetStagingCounts: running.Host.GetStagingCounts, VisitS3RequestCounts: p.gateway.VisitRequestCounts, HasCurrentCredentials: running.Agent.HasCurrentCredentials,
 		})

@@ -102,6 +102,16 @@ func (c *Clock) Read() (Reading, bool) {
 	return reading, true
 }
 
+// GetMajorityError returns how far the local clock is ahead of the sample that most others agree with, or behind if
+// negative. Unlike Reading.LocalError, it blames a right clock only if most samples are wrong. It is 0 before the first round.
+func (c *Clock) GetMajorityError() time.Duration {
+	current, scheduler := c.current.Load(), c.config.Scheduler
+	if current == nil {
+		return 0
+	}
+	return scheduler.WallTime().Sub(convertToTime(current.latest-current.outlierError, scheduler.Now()))
+}
+
 // ReadSince returns the cluster time by a round that began at the monotonic time since or later, and that no jump of
 // the local wall clock has outdated. It waits up to timeout for one. A machine that was suspended needs this, because
 // its monotonic clock stood still.

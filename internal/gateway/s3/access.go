@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -99,8 +100,9 @@ func (r *request) authenticate() (err error) {
 	r.authorization, err = sigv4.ParseAuthorization(&r.Request, time.Now())
 	r.audit.caller.AccessKey = r.authorization.AccessKey
 	if err != nil {
-		// Only this machine's clock may be wrong. After a 403, the caller would try no other gateway, and an SDK would adopt that clock.
-		if _, clusterErr := sigv4.ParseAuthorization(&r.Request, r.server.config.GetTime()); clusterErr == nil {
+		// After a 403, the caller would try no other gateway, and an SDK would adopt the wrong clock.
+		hasWrongClock := r.server.config.HasWrongClock
+		if (errors.Is(err, sigv4.ErrClockSkew) || errors.Is(err, sigv4.ErrExpired)) && hasWrongClock != nil && hasWrongClock() {
 			return errWrongClock
 		}
 		return r.explainMissingSignature(err)

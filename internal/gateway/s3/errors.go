@@ -41,7 +41,7 @@ var (
 	errOutOfScope         = newError(http.StatusForbidden, "AccessDenied", "the request is outside the scope of the credential")
 	errPreconditionFailed = newError(http.StatusPreconditionFailed, "PreconditionFailed", "a precondition does not hold")
 	errStarting           = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "the node is starting or has not joined a cluster")
-	errWrongClock         = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "the clock of this gateway differs from the cluster time")
+	errWrongClock         = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "the clock of this gateway differs from those of the other nodes")
 	errTooManyConnections = newError(http.StatusServiceUnavailable, "SlowDown", "the gateway has too many active connections")
 	errMemoryExhausted    = newError(http.StatusServiceUnavailable, "SlowDown", "the gateway has too many large requests in flight")
 )

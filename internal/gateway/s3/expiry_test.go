@@ -46,10 +46,10 @@ func TestCredentialsAndTokensExpireByTheConfiguredTime(t *testing.T) {
 
 func TestGatewayWithAWrongClockIsUnavailable(t *testing.T) {
 	const target, clockError = "/tiles/own/k", time.Hour
-	gateway := startGateway(t, Config{GetTime: func() time.Time { return time.Now().Add(clockError) }})
-	for offset, expected := range map[time.Duration]string{clockError: "503 ServiceUnavailable", 2 * clockError: "403 RequestTimeTooSkewed"} {
+	for hasWrongClock, expected := range map[bool]string{true: "503 ServiceUnavailable", false: "403 RequestTimeTooSkewed"} {
+		gateway := startGateway(t, Config{HasWrongClock: func() bool { return hasWrongClock }})
 		signer := sigv4.NewSigner(adminKey, secretKey, "any")
-		timestamp, authorization := signer.Sign(sigv4.Request{Method: "GET", Path: target}, gateway.address, sigv4.UnsignedPayload, time.Now().Add(offset))
+		timestamp, authorization := signer.Sign(sigv4.Request{Method: "GET", Path: target}, gateway.address, sigv4.UnsignedPayload, time.Now().Add(clockError))
 		gateway.checkRequest(expected, "", "GET", target, "", "x-amz-date: "+timestamp, "X-Amz-Content-Sha256: "+sigv4.UnsignedPayload, "Authorization: "+string(authorization))
 	}
 }

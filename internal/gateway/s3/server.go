@@ -90,6 +90,8 @@ type Config struct {
 	Audit *audit.Recorder
 	// GetTime returns the time by which credentials, tokens and presigned URLs expire. The default is time.Now.
 	GetTime func() time.Time
+	// HasWrongClock, unless nil, reports whether this machine's clock is too far from the others to check the date of a signature.
+	HasWrongClock func() bool
 	// HasCurrentCredentials reports whether Maps has missed no revocation. The default is true.
 	HasCurrentCredentials func() bool
 	// OnWriteArrival, unless nil, is called once the headers of a write are authenticated. It must not block.

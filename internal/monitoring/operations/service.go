@@ -23,7 +23,6 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/gateway/s3"
-	"stripeseal/internal/gateway/sigv4"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
@@ -42,7 +41,7 @@ const (
 type Config struct {
 	Server    rpc.Server
 	Transport rpc.Transport
-	// GetTime returns the cluster time.
+	// GetTime returns the time by which credentials expire.
 	GetTime func() time.Time
 	// GetCertificateExpiries maps the name of each loaded certificate to the end of its validity.
 	GetCertificateExpiries func() map[string]time.Time
@@ -63,6 +62,8 @@ type Node struct {
 	GetStagingCounts func() replication.StagingCounts
 	IsSSDHung        func() bool
 	IsDemoted        func() bool
+	// HasWrongClock is that of s3.Config.
+	HasWrongClock func() bool
 	// HasCurrentCredentials is that of control.Agent.
 	HasCurrentCredentials func() bool
 	// GetRefusal is (*shard.Service).GetRefusal.
@@ -164,7 +165,7 @@ func (s *Service) isReady() bool {
 	node := s.node.Load()
 	return node != nil && !s.isStopping.Load() && !node.IsSSDHung() && !node.IsDemoted() &&
 		node.HasCurrentCredentials() && !node.Maps.GetMap().GetNode(node.ID).IsDraining &&
-		time.Since(s.config.GetTime().Round(0)).Abs() <= sigv4.MaxClockSkew && s.reachesPeer()
+		!node.HasWrongClock() && s.reachesPeer()
 }
 
 // pingPeers reports whether any of a random sample of the other nodes answers.
