@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"stripeseal/client"
 )
 
 // dialReused returns a connection that has had one request.
@@ -160,18 +163,29 @@ func (g *testGateway) stallAsyncGet(t *testing.T, socket net.Conn) (count int) {
 
 func TestSlowReaderOfAsyncGet(t *testing.T) {
 	content := strings.Repeat("0123456789", fakeMaxTileSize/10)
-	for _, config := range []Config{{Timeout: 2 * time.Second}, {Timeout: 2 * time.Second, TLS: &tls.Config{}}} {
-		gateway := startGateway(t, config)
+	runWithAndWithoutTLS(t, func(t *testing.T, gateway *testGateway) {
 		gateway.checkRequest("200", adminKey, "PUT", "/tiles/large", content)
 		socket := gateway.dialReused()
 		reader := bufio.NewReader(socket)
 		for range gateway.stallAsyncGet(t, socket) {
 			checkEqual(t, "body after a stall", readBodyText(t, reader), content)
 		}
+	})
+}
 
-		gateway.stallAsyncGet(t, socket)
-		waitUntil(t, "the timeout has closed the connection", func() bool { return gateway.server.http.GetOpenConnectionsCount() == 0 })
-		checkEqual(t, "whether all memory is free", gateway.server.memory.getUsedSize() == 0, true)
+func TestTimeoutClosesTheConnectionOfAStalledReader(t *testing.T) {
+	t.Parallel()
+	for _, tlsConfig := range []*tls.Config{nil, {}} {
+		gateway := startGateway(t, Config{Timeout: 5 * time.Second, TLS: tlsConfig})
+		_, err := gateway.store.Put(context.Background(), testBucket, client.Tile{Key: "large", Data: make([]byte, fakeMaxTileSize)})
+		requireNoError(t, err)
+		// The responses exceed the socket's buffers, so one of them stalls permanently.
+		requests := strings.Repeat(gateway.formatHead(adminKey, "GET", "/tiles/large"), 32)
+		writeText(t, gateway.dial(), requests)
+		waitUntil(t, "the timeout has closed the connection and freed its memory", func() bool {
+			server := gateway.server
+			return gateway.store.startedGetCount.Load() > 0 && server.http.GetOpenConnectionsCount() == 0 && server.memory.getUsedSize() == 0
+		})
 	}
 }
 

@@ -7,3 +7,4 @@
 
 It failed again at a load of 200, with "timeout waiting until the get has started". By reading: `stallAsyncGet` slept 100 ms, and took free memory for a finished response, although that may not have begun.
 Its next request then waited behind the stalled response. It now waits until the store's handler has returned, and the response has stalled or ended.
+`TestSlowReaderOfAsyncGet` failed in CI through the same helper: the response that it took for stalled still fitted into the socket, so no timeout followed. That half is now a test of its own, with 32 pipelined responses.
