@@ -12,14 +12,19 @@ import (
 // A purge rewrites one segment at a time, so each holder of a shared segment writes a small stripe with its own headers
 // and padding. A nearly full cluster has no space for that growth. There, a shard merges those stripes into full ones.
 
-// newRewriter returns a relocator that adds its stripes to p.smallSegments while space is short.
+// A stripe is merged if its padding exceeds a maxPaddingDivisor-th of its content.
+const maxPaddingDivisor = 64
+
+// newRewriter returns a relocator that adds its padded stripes to p.smallSegments while space is short.
 func (p *Purger) newRewriter(usesReserve bool) *relocator {
 	return &relocator{environment: p.environment, usesReserve: usesReserve, onRewritten: func(record state.SegmentRecord) {
 		clusterMap := p.term.Maps.GetMap()
 		p.runner.lock()
 		defer p.runner.unlock()
-		isSmall := record.Layout.ChunkDataSize+chunkstore.HeaderSize < clusterMap.Settings.ChunkSize*3/4
-		if isSmall && (usesReserve || p.capacity.isUnderPressure(clusterMap)) {
+		layout := record.Layout
+		contentSize := layout.GetDirectoryOffset() + layout.DirectorySize
+		isPadded := layout.DataCount*layout.ChunkDataSize-contentSize > contentSize/maxPaddingDivisor
+		if isPadded && (usesReserve || p.capacity.isUnderPressure(clusterMap)) {
 			p.smallSegments = append(p.smallSegments, record)
 		}
 	}}
@@ -31,20 +36,19 @@ func (p *Purger) mergeSmallSegments(isEager bool) error {
 	for len(p.smallSegments) > 1 {
 		limits, err := p.newRewriter(true).chooseStripeLimits(device.CausePressure)
 		count, contentSize := 0, 0
-		for ; err == nil && count < len(p.smallSegments); count++ {
+		// The last one overflows the stripe, so that the packer can fill that without padding. The rest is merged again.
+		for ; err == nil && count < len(p.smallSegments) && contentSize <= limits.getCapacity(); count++ {
 			layout := p.smallSegments[count].Layout
-			if contentSize += layout.GetDirectoryOffset() + layout.DirectorySize; contentSize > limits.getCapacity() {
-				break
-			}
+			contentSize += layout.GetDirectoryOffset() + layout.DirectorySize
 		}
-		if err == nil && count == len(p.smallSegments) && !isEager {
+		if err == nil && contentSize <= limits.getCapacity() && !isEager {
 			return nil
 		}
 		if merged := p.smallSegments[:count]; count > 1 {
 			previousCount := len(p.smallSegments)
-			err = p.mergeSegments(merged)
-			// A merge that wrote several small stripes would repeat forever.
-			p.smallSegments = p.smallSegments[:min(len(p.smallSegments), previousCount+1)]
+			err = p.mergeSegments(merged, contentSize > limits.getCapacity())
+			// Only the last new stripe, which has the rest, is merged again. With several, the merges could repeat forever.
+			p.smallSegments = slices.Delete(p.smallSegments, previousCount, max(len(p.smallSegments)-1, previousCount))
 		}
 		if isOutOfSpace(err) {
 			return nil
@@ -57,8 +61,8 @@ func (p *Purger) mergeSmallSegments(isEager bool) error {
 	return nil
 }
 
-// mergeSegments rewrites those of written that the shard still has and shares with no other.
-func (p *Purger) mergeSegments(written []state.SegmentRecord) error {
+// mergeSegments rewrites those of written that the shard still has and shares with no other. It passes isolatesRest to the relocator.
+func (p *Purger) mergeSegments(written []state.SegmentRecord, isolatesRest bool) error {
 	var segments []*state.Segment
 	var readErr error
 	err := p.runner.waitUntil(func() bool {
@@ -81,7 +85,9 @@ func (p *Purger) mergeSegments(written []state.SegmentRecord) error {
 	}
 	err = readErr
 	if err == nil {
-		err = p.newRewriter(true).rewriteSegments(written, device.CausePressure)
+		rewriter := p.newRewriter(true)
+		rewriter.isolatesRest = isolatesRest
+		err = rewriter.rewriteSegments(written, device.CausePressure)
 	}
 	p.runner.lock()
 	p.locks.unlockSegments(written)

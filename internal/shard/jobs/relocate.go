@@ -36,6 +36,8 @@ type relocator struct {
 	usesReserve bool
 	// onRewritten, unless nil, is called for each stripe that rewriteIntoStripes has committed.
 	onRewritten func(state.SegmentRecord)
+	// isolatesRest packs full stripes with the least padding, and gives the remaining tiles one of their own.
+	isolatesRest bool
 }
 
 // liveTile is a tile that is being stored in a new location.
@@ -148,16 +150,16 @@ func (r *relocator) writeStripes(tiles []*liveTile, cause device.Cause, urgency 
 		return nil, tiles, err
 	}
 	// A purge rewrites segments that are almost wholly live, so a second stripe for the rest would make each grow.
-	limits.avoidsRest = r.onRewritten != nil
+	limits.avoidsRest = r.onRewritten != nil && !r.isolatesRest
 	packed, rest := packStripes(tiles, limits, func(int, int) bool { return false })
 	// In staging, tiles that have long been sealed would not survive the loss of the SSDs.
 	if cause != device.CauseSeal {
-		if !hasLargeDirectory(rest) {
+		if !hasLargeDirectory(rest) && !r.isolatesRest {
 			packed, rest = packRest(packed, rest, limits)
 		}
 		// A rest that exceeds a stripe with whole keys needs partial ones.
 		var small [][]*liveTile
-		limits.allowsSmallStripe = true
+		limits.allowsSmallStripe, limits.avoidsRest = true, r.onRewritten != nil
 		small, rest = packStripes(rest, limits, func(int, int) bool { return false })
 		packed = append(packed, small...)
 	}
