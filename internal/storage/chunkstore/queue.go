@@ -41,6 +41,8 @@ const (
 	// pacedParallelCount replaces maxParallelCount for background work under foreground load.
 	pacedParallelCount = 2
 	loadWindow         = 500 * time.Millisecond
+	// maxBackgroundRunTime is the service time after which a background transfer pauses although it has more slices.
+	maxBackgroundRunTime = 50 * time.Millisecond
 
 	// An I/O is slow if it takes slowSeekTime, or from largeIOSize up, is below slowBytesPerSecond.
 	slowSeekTime       = 2 * time.Millisecond
@@ -115,6 +117,8 @@ type ioQueue struct {
 	windowStart               time.Duration
 	currentLoad, previousLoad time.Duration
 	backgroundResumesAt       time.Duration
+	// backgroundRunTime is the background service time since the last pause.
+	backgroundRunTime time.Duration
 }
 
 func newIOQueue() ioQueue { return ioQueue{isSerial: true, slowScore: serialScore} }
@@ -274,9 +278,14 @@ func (q *ioQueue) finishIO(done *transfer, serviceTime, now time.Duration) {
 		q.currentLoad += serviceTime
 		return
 	}
+	// After a pause, the next slice would need another seek. Foreground work still goes between two slices.
+	if q.backgroundRunTime += serviceTime; done.ioSize < done.length && q.backgroundRunTime < maxBackgroundRunTime {
+		return
+	}
 	// Background work gets all of an idle disk, and its minimum share from 45% load up.
 	sharePercent := max(100-200*load/loadWindow, minSharePercent[classBackground])
-	q.backgroundResumesAt = now + min(serviceTime*(100-sharePercent)/sharePercent, loadWindow)
+	q.backgroundResumesAt = now + min(q.backgroundRunTime*(100-sharePercent)/sharePercent, loadWindow)
+	q.backgroundRunTime = 0
 }
 
 func (q *ioQueue) measureDisk(done *transfer, serviceTime time.Duration) {

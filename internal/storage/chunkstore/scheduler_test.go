@@ -78,7 +78,7 @@ func TestBackgroundWorkIsPacedAndKeepsItsShare(t *testing.T) {
 	if unpaced, _ := measureMix(t, 70, true); paced >= unpaced {
 		t.Error("expected pacing to lower p99")
 	}
-	if p99, rate := measureMix(t, 2000, false); p99 > 3*time.Second || rate < 3.5 {
+	if p99, rate := measureMix(t, 2000, false); p99 > 3*time.Second || rate < 8 {
 		t.Error("expected bounded latency and the minimum share on a saturated disk")
 	}
 }
