@@ -67,6 +67,15 @@ The band first used the journal's rate of records. Rounds merge the puts of one 
 | On 24 three-core machines, a packet costs about 70 µs and a commit 12 to 25 ms. Rounds inside the band saved 7% of the CPU and 11% of the packets, at a put p99 of 54 against 55 to 65 ms. | A node also aligns while its rounds take over 8 ms on average. The rule itself did not run on those machines. |
 | In `write-tail.sh`, single deletes took 7.0 ms at the leader, against 3.4 ms in the even peak mix. The slowest had waited 7 ms for their proposal. Their leaders had no scanner, and so were below the band, while their journals were busy with other leaders' payloads. | Below the band, a node aligns only if its journal also takes under 1,000 payloads a second. |
 
+One binary ran `write-tail.sh` without and with both changes, alternately, on a machine of its own. Each figure is the p99 of the worst 5 s, in ms.
+
+| | Without | With |
+|---|---|---|
+| Single deletes | 20.5, 20.9 | 19.2, 16.3 |
+| Puts | 19.5, 15.4 | 15.7, 16.1 |
+
+Four closed-loop connections made 3,018 and 3,056 puts a second, in one run each. Aligning at every rate gave 18.0 for deletes and 18.7 for puts, in one run.
+
 ### The regression of 3 ms
 
 It is the [processor reserve](processor-reserve.md), not the rounds. These are single runs of one binary on a machine of its own: 12 throttled RAM-backed nodes at the peak share, with TLS.
@@ -89,13 +98,13 @@ Three alternating runs on a machine of its own. The CPU figures include the gate
 | C1: CPU for each operation, µs | 1,108, 966, 969 | 597, 606, 588 | Half: **missed**, at 0.62. With rounds at the peak share it was 563, 514 and 565 against 1,034, 1,042 and 1,011. |
 | Put p99 there, ms | 11.2, 8.5, 8.5 | 12.0, 11.1, 11.5 | A regression of 3 ms, explained above |
 | W5: all devices, by the kernel | 4.10, in earlier runs | 3.59, 3.54, 3.58 | 3.3: **missed** |
-| L1: worst put p99; delete p99, ms | 53, 18, 18; 62, 18, 23 | 18, 18, 17; 21, 21, 18 | 20: kept for puts, still missed for deletes |
+| L1: worst put p99; delete p99, ms | 53, 18, 18; 62, 18, 23 | 18, 18, 17; 21, 21, 18 | 20: missed for deletes, until the corrections above |
 | T1: PUTs a second, 512 connections (at 1f96d9a4) | 22,157, 46,847, 48,736 | 39,849, 47,014, 44,175 | **No gain** |
 | T2: 4 connections (at 1f96d9a4) | 2,227, 2,663, 2,846 | 2,609, 2,973, 3,008 | Kept |
 
 - **L6 is missed.** At 1f96d9a4, five times the share had a write p99 of 36, 32 and 1,122 ms, against 1,516, 55 and 950. No multiple was measured with the final band.
 - **W5.** Journals take 2.00, stripes 1.21, the index 0.22 and metadata 0.06. [A wider code](wider-staging-code.md) was computed and not built.
-- **T1.** One slide's leader takes about 90 µs for each put, in a flat profile: lookups of new keys before a filter exists 10%, the seal 12%, the apply 10%, checksums 8% and fragments 3%. A seal verifies each tile twice.
+- **T1 is missed;** see the last section.
 - **Item (e) is only begun.** An operation of the mix still makes 230 allocations, against 240, and each put has a waiting task.
 - Rare events still make their own clock calls: at 5% of the share, that is most of a put's 58 messages.
 - No test on real processes stalls a leader's SSD, and nothing ran on separate machines, where clock offsets above 1.5 ms would split a round's sync.
@@ -109,3 +118,20 @@ After the rounds, applies took 17% of the peak mix's CPU, half of it in Pebble's
 | A busy node's followers apply every 400 ms instead of every 100 | Two simultaneous pairs of five nodes: 967 to 882 µs, and 711 to 685 µs for each put; 614 to 560 allocations. Kept. A query that needs the apply starts it. |
 | The running writes of a shard are indexed by ID and key, and not scanned six times | `BenchmarkRunningWrites`, with 512 of them: 2,682 to 583 ns under the mutex. Kept. |
 | A journal keeps two frame buffers outside `sync.Pool` | They were 14% of an allocation profile, but from the start: 108.6 to 107.2 KB for each put. Not kept. |
+
+## One slide's rate (T1)
+
+512 closed-loop connections write one slide at a time. On a machine of its own, a put of 11 ms waits 2.9 ms for its proposal, 2.7 for its commit and 2.6 for its apply.
+The nodes take about 350 µs for each put, a quarter of it on the leader, in a flat profile. The target of 70,000 a second would need 25 of the 32 virtual cores at that cost, and over six on one leader.
+
+| Variant, by itself | PUTs a second, against the unchanged run before it | Verdict |
+|---|---|---|
+| Fragments are coded before the replica's mutex is taken, in the last payload's code | 41,672, 42,810, 42,529, 45,593 against 40,201, 41,312, 41,588, 44,170 | Kept: 3% |
+| The entry cache ignores applies of over 32 records, instead of 1,024 | 41,066, 41,329, 44,800 against the last three | No gain |
+| The nodes' memtables differ by up to 40%, so that their flushes are staggered | 39,183, 40,275, 43,400 against the same | Worse. No second of `write-tail.sh` shows a flush either. |
+| A round every 0.5 ms during a stall, instead of every 2 | 41,044 against 40,201 | No clear gain, and six times the copy entries |
+| 12 threads instead of 6; the same without the reserve | 39,007; 37,976 against 40,201 | Worse |
+| One slide for the whole run, which removes all fence requests and registrations | 43,218 against 40,201 | The bound of any work on a new slide's start: 7% |
+| 2,048 connections | 44,718 against 40,201 | So latency is not the limit |
+
+The leader's apply is about 60% busy, and its proposer 37%. A first reading of 76% included the probes' own cost. Only less CPU for each put would reach the target, which is design 9: no task, decoding or allocation for each put.

@@ -141,10 +141,18 @@ func (r *replica) Propose(term uint64, proposal Proposal) (uint64, error) {
 	if !proposal.IsSendDeferred {
 		defer r.SendProposals()
 	}
+	// The coding of a large payload would hold up acknowledgements and applies, so it precedes the lock.
+	var fragments *[clustermap.VoterCount]framedPart
+	if expectedCount := int(r.admittedDataCount.Load()); expectedCount > 1 && payloadSize > maxInlinePayloadSize {
+		fragments = encodeFragments(proposal.Payload, expectedCount)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	size := int64(len(proposal.Command) + payloadSize + entryOverhead)
 	dataCount, err := r.admitProposal(term, size, payloadSize, proposal.UsesReserve)
+	if payloadSize > 0 {
+		r.admittedDataCount.Store(int32(dataCount))
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -155,7 +163,7 @@ func (r *replica) Propose(term uint64, proposal Proposal) (uint64, error) {
 	r.host.pendingSize.Add(size)
 	r.leader.admissions = append(r.leader.admissions, admittedProposal{index: reference.Index, size: size, time: r.host.scheduler.Now()})
 	if payloadSize > 0 {
-		r.offerProposedPayload(reference, proposal.Payload, dataCount)
+		r.offerProposedPayload(reference, proposal.Payload, dataCount, fragments)
 	}
 	if r.isOfferAligned = proposal.IsAligned; proposal.IsAligned {
 		r.leader.alignedIndex = reference.Index
@@ -166,13 +174,16 @@ func (r *replica) Propose(term uint64, proposal Proposal) (uint64, error) {
 
 func (r *replica) SendProposals() { r.host.flushPeers() }
 
-func (r *replica) offerProposedPayload(reference PayloadRef, payload [][]byte, dataCount int) {
+// offerProposedPayload takes the fragments of payload in any code, or nil.
+func (r *replica) offerProposedPayload(reference PayloadRef, payload [][]byte, dataCount int, fragments *[clustermap.VoterCount]framedPart) {
 	l, table := r.leader, r.table.Load()
 	l.dataCount = dataCount
 	r.host.counters.bytesByDataCount[dataCount].Add(int64(reference.Size))
 	part := offeredPart{reference: reference, tag: wholePart, checksum: reference.Checksum, content: payload}
 	if dataCount > 1 {
-		fragments := encodeFragments(payload, dataCount)
+		if fragments == nil || fragments[0].getTag().getDataCount() != dataCount {
+			fragments = encodeFragments(payload, dataCount)
+		}
 		part = newOfferedPart(reference, fragments[table.getFragmentPosition(table.findIndex(r.key.id))])
 		r.payloads.tail[reference.Index] = tailPayload{term: reference.Term, parts: payload, fragments: fragments}
 		l.coded.pending = append(l.coded.pending, codedEntry{reference: reference, dataCount: dataCount, startTime: r.host.scheduler.Now()})

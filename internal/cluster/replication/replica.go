@@ -39,6 +39,8 @@ type replica struct {
 	table atomic.Pointer[memberTable]
 	// leadingTerm is the term in which Raft leads, or 0.
 	leadingTerm atomic.Uint64
+	// admittedDataCount is the data fragment count of the last proposed payload, or 0 if that was refused.
+	admittedDataCount atomic.Int32
 	// confirmableTerm is the current term, or 0 while the replica must not confirm a leader.
 	confirmableTerm   atomic.Uint64
 	deadline          atomic.Int64
