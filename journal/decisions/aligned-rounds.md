@@ -106,6 +106,7 @@ Three alternating runs on a machine of its own. The CPU figures include the gate
 - **W5.** Journals take 2.00, stripes 1.21, the index 0.22 and metadata 0.06. [A wider code](wider-staging-code.md) was computed and not built.
 - **T1 is missed;** see the last section.
 - **Item (e) is only begun.** An operation of the mix still makes 230 allocations, against 240, and each put has a waiting task.
+- The rule for long rounds has only a unit test and the runs on one machine. Measure it on separate machines.
 - Rare events still make their own clock calls: at 5% of the share, that is most of a put's 58 messages.
 - No test on real processes stalls a leader's SSD, and nothing ran on separate machines, where clock offsets above 1.5 ms would split a round's sync.
 
