@@ -186,7 +186,7 @@ The two misses above were measured again on a 32-core machine with nothing else 
 
 | | Before (c4b377f7) | The limit ends sooner | The same with a target time of 400 ms | 600 ms |
 |---|---|---|---|---|
-| Served at twice the capacity, % | 85 (76 to 89), nine runs | 73, 78, 93 | 69, 72, 79 | 67, 82, 75 |
+| Served at twice the capacity, % | 86 (76 to 89), nine runs | 73, 78, 93 | 69, 72, 79 | 67, 82, 75 |
 | Put storms with full service in 5 or 6 s | 18 of 18 | 4 of 6 | 6 of 6 | 6 of 6 |
 | Failed calls with a timeout of 3 s | 2,853 to 3,667 | 2,371 to 3,161 | 2,418 to 2,884 | 1,243 to 2,713 |
 
@@ -198,11 +198,14 @@ Two thirds of that is system calls. With more refusals than puts, about 90% is t
 **The second episode** has two causes.
 
 - At "60%" the storm's core is 95% busy without any pause, because batches shrink with the load. The first flushes take up to 16% of it, and collections and page faults up to 7% each. The p99 of a second then varies from 26 to 520 ms.
-  The two misses in the table had no failed call after 6 s, and one second with a p99 above 1 s, 21 and 27 s after the pause.
+  The two misses in the table had no failed call after 6 s, but a p99 above 1 s as late as 21 and 27 s after the pause. The earlier code had no such run there, so the change below may cause them, by serving late what that refused.
 - The limit outlived the overload by 15 s or more, since it had to grow from 32 to 4,096 by 3% in each interval. Any slow interval in that time cut it back and refused puts, which a gateway without a limit would have served late.
   One request a second that had waited for 80 ms also prolonged the shedding. A run on the shared machine had single failures until 14 s after the pause.
 
 The limit now ends after a second in which it was not reached and no interval was slow, and the shedding needs 32 refusals a second to continue. The idle machine's runs show no gain in the time from this; the unit test `TestShortStallSoonAfterAnOverloadCausesNoRefusal` shows the effect.
+
+With the change, on the shared machine (one core by `taskset`, a cgroup with a high weight): puts 5, 4, 5, 3, 5, 31, 7, 6, 5, 3 s; gets 7, 6, 14, 30, 9, 9 s; put controls without a pause 0, 0, 0, 22 s.
+The measured capacity ranged from 1,224 to 2,914 puts and from 3,906 to 8,652 gets a second. Every miss, also the control's, followed one of the highest, so the load was probably above the core's later capacity. The idle machine's get storms were not repeated after the change.
 
 `TestRetryStormsEndUnderRandomPauses` runs `Backlog.AdmitRequest` in the simulation, behind a model of the kernel's queue. In 24 seeds the last failure came at most 2.1 s after a pause.
 It catches a gateway that serves abandoned requests. It misses one that never sheds old requests: in the model, dropping the abandoned ones ends the storm.

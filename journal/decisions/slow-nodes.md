@@ -67,8 +67,18 @@ At the whole peak share (d0069705, without a repair, one run each, load average 
 | Slow SSD | 1.1; 1.7 | 0.5 | 0 |
 | Slow hard disk | 0.6; 0.7, with a disturbed control | 0.6 | 0 |
 
+### Repeated runs
+
+docs/performance.md has the highest ratios of three runs for each fault, alone and during a repair (774f1207). Three faults shared each control. By the median of the windows, all 36 have a put p99 of 0.9 to 1.1x
+and a viewport p99 of 0.9 to 1.5x. The controls had 14 to 20 ms and 32 to 50 ms. With 400 MiB, the repair may have covered only a part of the 10 s.
+
+A first series at the whole peak share is void: four such clusters overloaded the 32 cores, and the controls failed 3,700 to 61,000 requests. In it, one healthy node was demoted for an SSD of 12.7 ms against 1.2 ms,
+so the veto by late timers is not always enough on a saturated machine.
+
 ## Open
 
+- A flapping link was named after 13 s in one of six runs, which missed L7 for puts (397 ms against 18). The other five took 8 s, two outages. It probably needed a third.
+- L7 at the whole peak share has only the single runs above.
 - Until the verdict, requests to a node with a slow link or processor wait longer than the 1.5 s of a failover.
 - A node that is faulty and also 1.5 times as busy as the median one is not demoted. Neither is one whose delays stay below 32 ms.
 - If all nodes are overloaded, a slow one stands out later. On a machine on which the control's p99 exceeded 1 s, the verdict took 7 s, and 237 requests failed. In another such run,
