@@ -18,6 +18,12 @@ On `db645681`, 182 of 195 cases pass as written, including clients/, the four me
 | flaky/empty_child_replica_loses_tiles | Set-up, probably load | All 900 tiles were read after the recovery. In a later pass, 4 GETs exceeded the case's timeout of 1 s. | It passes in a second run. |
 | abandoned_write | Race in the case | The gateway sent data after `SIGSTOP`. A copy counted up to 9 threads that had not stopped yet, in 2 of 8 pauses. | It passes in a second run, and a copy that waits for the stop passes 4 of 4. |
 
+On `395534e9`, 183 cases and the seven copies ran again. Left out were the 22 GB case, the two with a virtual machine, and the nine that cannot pass as written.
+All pass but s3/held_put_after_split, whose upload caused no split. That set-up fails in 2 of 5 further runs on both `395534e9` and `db645681`, and the case passes in the others.
+A split by load needs two consecutive windows above the limit, which the short upload probably does not always fill.
+
+On `47bcca8a`, the four memory cases, the 22 GB case and the two with a virtual machine pass. They were not repeated on the frozen code, because CI needed the memory and the cores.
+
 The five history/known_* scripts are limits, and are not counted above. Two pass. Two show their documented limits: a child process that hides a closed connection, and 503 for an overtaken write.
 known_01 times out, probably because the gateway delays its 503 by the signer's skew of 60 s, as documented.
 
