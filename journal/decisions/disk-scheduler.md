@@ -32,6 +32,8 @@ chunks, for 10 s (`TestBackgroundWorkIsPacedAndKeepsItsShare`):
 Pacing takes a third off the p99 of a busy disk, and slows background work sevenfold there. The
 minimum share moves about 400 GB a day for each disk.
 
+A pause now follows a whole chunk and not each slice, which raised the last row to 10.1 MB/s. repair-spread.md has the options.
+
 One unthrottled file on a shared, busy machine, without the network, three runs each:
 
 | Benchmark | Results |

@@ -50,6 +50,13 @@ All on a machine that nine people shared, at load averages of 40 to 460.
 - **40 million real tiles** of 150 bytes, on 12 nodes: see docs/scale.md. The script first waited for 99% of them, which never came, so I ran its second half by hand on the same cluster. With `--expiry prefix` the mix
   was too short to delete a slide; the script now deletes by key. In those 90 s, 31 MiB of puts cost 2.79x, of which 1.6 were tables and checkpoints, probably for the upload's remaining tiles. The whole run cost 1.87x.
   A run of 1 million tiles of 200 bytes on 8 nodes stayed at 88% indexed, at 1.91x, so the script now waits for 80%. It has not run from start to end in that form.
+- **100 million real tiles**, with the script from start to end: see docs/scale.md. Its 90 s cost 3.71x: 1.65 checkpoints, 1.21 seals, 0.50 compaction and 0.34 tables. That is the upload's surplus being spent:
+  in and just after those 90 s, the stored checkpoints fell from 647 to 433 MB as bases replaced the entries by blocks, and the budget from 181 to 87 MB. The window is 0.2% of a turnover, and the whole run cost 1.88x.
+  Two steady loads of such tiles, on 12 nodes with a million tiles at the start, confirm that. Five fills of `bench turnover` cost 1.80x to 1.87x. The peak mix at 40,000 tiles a second cost 1.78x to 1.93x in each 30 s after the first.
+  **`bench` reported 2.001x for the whole of that mix**, because it began directly after the preload and so included that one's tables and checkpoints. With the preload it cost 1.81x. Nothing was changed.
+- **Compression.** Pebble's `DBCompressionGood` against `Fastest`, one run each on five nodes: 124.5 against 150.9 B for 1.5 million flat keys, of which 8% were not indexed, and 27.9 against 14.1 B for 600,000 DeepZoom tiles.
+  The last difference is probably replaced entries that stayed below the threshold of `ReclaimDeleted`; I did not trace it. So the runs vary by more than the gain, and nothing was changed. A flat key's 128 random bits bound its block near 70 B,
+  whatever the compression, block size or filter. The total falls below 100 only as the feed's bounded 1 GiB becomes small beside the index: from about 300 million tiles (computed).
 - **Tables.** Each large slide has Pebble tables of its own, and its marker kept one for good: the generator made 7,272 for 8,000 slides. A slide now loses its boundaries 16 slides after its index, and small tables are merged.
 
 ## A table needs no checkpoint after deletes

@@ -36,9 +36,25 @@ without storing it once that bound exceeds an eighth of the base and its share o
   At 32 KiB chunks the padding of those parts grew 25.1 MB to 28.8 MB, so a purge of 2% failed. That made `TestRandomFullClusters` fail with some schedules.
   I forced its seeds to split and purge. Merging the small stripes alone still failed 7 of 16: with partial keys, the packer made two stripes of tiles that fit in one,
   so the merges repeated forever. With `PackAll`, 10 of 48 failed. Half of those were `ErrNodeFilled` on eight nodes, which the purge took as final. With that retried, 3 of 20 fail
-  (seeds 17 to 36): the merged stripes hold 1.91 bytes for each byte against 1.82, which still exceeds the 2% that are deleted. **Open.**
-  One more seed (19, with splits) had its puts refused as full at 82%, without a warning. Not traced.
+  (seeds 17 to 36): the merged stripes held 1.91 bytes for each byte against 1.82, which exceeds the 2% that are deleted. The next section continues this.
 - A compaction of shared segments reclaimed 3.4 MB of dead tiles and freed 0.4 MB: small parts were stored with their whole 900-byte keys. They now get partial keys.
+
+## Padding of a purge's merges
+
+`TestRandomFullClusters`, forced to split at 2,000 tiles and to purge, seeds 19 to 76:
+
+| Change | Failed purges of 58 |
+|---|---|
+| None | 8 |
+| A merge takes one segment more than a stripe holds | 4 |
+| The same, and no shard runs over its share of 1% ahead of its frees | 4, the same seeds. Dropped. |
+| **The first change, with full stripes packed tightly, and only the rest merged again** | 1 (seed 68) |
+
+I first blamed the constant space of each shard's unmerged rest. A list of all stripes showed otherwise: seals stored 1.86 bytes for each, and most merged stripes 2.05, because `PackAll` and `packRest` pad by up to a block in each chunk.
+A stripe is now merged for its padding and not for its size, so with the default chunks few are. **Open:** seed 68, with 900-byte keys on five disks of 6 MiB, still fails cleanly, and was not traced.
+
+**Refused as full at 82%** (seed 18 in this schedule) is a transient. The puts failed 2.6 s after a split, when the map had the nodes at 91 to 95%. A second later it had 79 to 82% with the same chunks, so the checkpoints' quota
+had fallen by 13 points; it is a quarter of such small disks. Seals then resumed, and meanwhile `status` named the refusal as a problem, though not as a warning. Nothing was changed. The test takes the first refusal as final, so a new schedule can fail it this way.
 
 ## Cost
 

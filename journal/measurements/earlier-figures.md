@@ -127,3 +127,38 @@ Creating 200 buckets takes 0.75 s, and 2,000 take 8.0 to 9.8 s.
 | `outage` | With three adjacent nodes down, listings and prefix deletes in the other shards had no error |
 | `turnover` | 1.31 capacity bytes for each logical byte over 5 turnovers of random waves; 50% dead at the end |
 | `faults`: the peak mix at 30,000 tiles a second, an expiry wave, and three pairs of adjacent nodes killed | All served. The longest stall was 0.38 s (0.33 to 0.59), with `MODE=single`. On a slower machine, this load is not served. |
+
+## One node's index
+
+Version 1, without slide indexes. So are the projections below.
+
+```sh
+mkdir /data/fill
+go test ./internal/shard/state -run '^$' -timeout 0 -bench Fill -benchtime 1x -fill.dir /data/fill -fill.entries 333000000 -fill.direct
+go test ./internal/shard/state -run '^$' -bench Lookup -fill.dir /data/fill
+TMPDIR=/data go test ./test/scale -run '^$' -bench Restart -benchtime 1x -fill.dir /data/fill
+```
+
+The fill applies log entries to 40 replicas on Pebble: DeepZoom keys in slides of 30,000 tiles, and 16+3 segment records. It writes no chunks, and deletes
+nothing. The full index takes 17 GB and 10 minutes, and the restart needs 12 GB more.
+
+The restart uses five real, throttled processes that are killed in mid-seal, with 1.3 GiB in each journal.
+Its time runs from a cold page cache until each of the 40 shards has served a read and a write.
+
+| 333 million entries | |
+|---|---|
+| Stored for each entry | 51 B |
+| Uniformly random lookup, with a 1 GiB cache that starts empty | p50 194 µs, p99 2.8 ms |
+| Restart of one node that every quorum needs; of all five (ranges of four runs) | 6.7 to 7.9 s; 6.3 to 6.7 s |
+| Peak resident memory after the restart, with caches but without full slot tables | 550 to 660 MiB |
+
+With 33 million entries (1.6 GB, on tmpfs), erasing one slide from all 40 replicas for a purge (`-bench Erase`) writes 21 to 44 MB in 1.2 to 1.7 s. Both grow with the index.
+
+The journal's scan is 3.5 s of a restart, and grows by 2.7 s for each GiB at 400 MB/s.
+
+## Projections to full scale
+
+- The index adds about 0.13 SSD bytes for each logical byte at full scale (five replicas, 6 KB tiles). Flat keys and slides of under 8,000 tiles get no
+  [tables of their own](../decisions/pebble.md#a-table-for-each-slide), and add about 0.45, or 0.38 with `memtable_size = "128MiB"`. Both are scaled from [an index 32 times smaller](../decisions/pebble.md#level-sizes).
+- A completely full 2 GiB journal would bring a restart to between 8.5 and 10 s.
+- At 1,000 nodes, the cost of a request should be unchanged, and so should a node's idle cost. The control group's leader takes one heartbeat a second from each node, about 0.17 cores.
