@@ -3,6 +3,7 @@ package journal
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -214,5 +215,42 @@ func TestFilledHolesAreNoCorruptionInACopyOrAfterACleanStop(t *testing.T) {
 				t.Fatalf("replayed %d records, expected 5 or 6", len(h.replayed))
 			}
 		})
+	}
+}
+
+// A power failure during a move leaves a frame whose header is written, and whose other blocks may be holes.
+func TestRecycledExtentWithATornMoveIsNoCorruption(t *testing.T) {
+	tornCount := 0
+	for seed := range uint64(200) {
+		runSimulation(t, seed, func(h *harness) {
+			h.hasLevel3 = true
+			h.commitRecords(1, 4, 7000)
+			h.ReleasePayload(makeID(1))
+			erased := h.Journal
+			h.process.Go(func() { _ = erased.Erase() })
+			for h.disk.GetCounters().Written[device.CauseJournalMove] < 4*device.BlockSize {
+				h.sleep(10 * time.Microsecond)
+			}
+			h.requireNoError(h.restartJournal())
+			frames, err := ListFrames(h.main, h.disk.Attach(h.main))
+			h.requireNoError(err)
+			if !slices.ContainsFunc(frames, func(frame FrameInfo) bool { return frame.IsMove && !frame.HasValidMetadata }) {
+				return
+			}
+			tornCount++
+			for index := uint64(5); index < 60; index++ {
+				for released := range index {
+					h.ReleasePayload(makeID(released))
+				}
+				h.ReleaseLog(Sequence(index - 1))
+				commitRecord(h.main, h.Journal, Record{Log: makeLog(index), NeedsConfirmation: true})
+				if last := h.findFrame(Sequence(index)); last.Offset == device.BlockSize {
+					h.requireNoError(h.restartJournal())
+				}
+			}
+		})
+	}
+	if tornCount < 5 {
+		t.Fatalf("%d moves were torn, expected at least 5", tornCount)
 	}
 }

@@ -32,7 +32,8 @@ type extent struct {
 	isMove     bool
 	// fileID is noFileID unless this is the first use of the file, and each block is stamped or a hole.
 	fileID uint32
-	// stampedSize is the size of the leading blocks of the file that had durable stamps when this use began or resumed.
+	// stampedSize is the size of the leading blocks of the file that have durable stamps. It is below writeOffset
+	// if Open has found a torn move or damage.
 	stampedSize int64
 	// provesEnd means that Open would check the block at writeOffset.
 	provesEnd bool
@@ -207,7 +208,7 @@ func (j *extentJournal) selectExtent(frame *frameBuilder) *extent {
 	if recycled.isSpare {
 		selected.fileID = recycled.fileID
 	}
-	selected.stampedSize = max(recycled.stampedSize, recycled.getFileOffset(recycled.writeOffset))
+	selected.stampedSize = recycled.stampedSize
 	j.extents[recycledIndex], *open = selected, selected
 	j.updateExtents()
 	return selected
@@ -269,6 +270,9 @@ func (j *extentJournal) completeFrame(e *extent, frame *frameBuilder) {
 	}
 	wasLogPinned := e.logEnd > j.logStart
 	e.addLogRange(sequenceRange{first: frame.firstSequence, end: frame.getEndSequence()})
+	if e.getFileOffset(e.writeOffset) <= e.stampedSize {
+		e.stampedSize = max(e.stampedSize, e.getFileOffset(e.writeOffset+frame.getSize()))
+	}
 	e.writeOffset += frame.getSize()
 	e.isWriting = false
 	if !wasLogPinned || e != j.logExtent {
