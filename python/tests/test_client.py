@@ -4,6 +4,7 @@ import os
 import pickle
 import random
 import signal
+import time
 from collections.abc import Iterator
 from typing import cast
 
@@ -25,11 +26,16 @@ def test_reads_return_uploaded_content(client: Client) -> None:
     client.upload(generate_slide("slide-2", 10))
     keys = random.Random(1).choices(list(tiles), k=3000)
     assert [(tile.key, tile.data) for tile in client.get_batch(keys)] == [(key, tiles[key]) for key in keys]
-    scanned = [(tile.key, tile.data) for tile in client.scan("slide_files/")]
-    assert sorted(scanned) == sorted(tiles.items())
-    # A segment stores bands of four rows, column by column.
-    first_column = [f"slide_files/17/0_{row}.jpeg" for row in range(4)]
-    assert " ".join(first_column) in " ".join(key for key, _ in scanned)
+    # A segment stores bands of four rows, column by column. After a slow chunk write, the tiles are staged first.
+    first_column = " ".join(f"slide_files/17/0_{row}.jpeg" for row in range(4))
+    deadline = time.monotonic() + 120
+    while True:
+        scanned = [(tile.key, tile.data) for tile in client.scan("slide_files/")]
+        assert sorted(scanned) == sorted(tiles.items())
+        if first_column in " ".join(key for key, _ in scanned):
+            break
+        assert time.monotonic() < deadline, "the scan does not follow the bands of a segment"
+        time.sleep(0.2)
     assert list(client.list_keys("slide_files/")) == sorted(tiles)
 
 
