@@ -52,3 +52,8 @@ A search of the disk for purged bytes misses a pattern that a stamp divides. A c
 
 **Gain by itself.** Six throttled RAM-backed nodes at 5% of the peak share, one simultaneous pair on a loaded machine: journals write 4.61 bytes for each byte instead of 8.37, with 5.1 syncs for each put instead of 9.8.
 At the peak share they write about 2.1 instead of 2.95.
+
+## A torn move is no stamped block
+
+A review of the rule for recycled files found a false `ErrCorrupt` on an undamaged disk. A power failure tears a move frame in a new file. When that file was recycled, its holes counted as stamped,
+because the stamped size came from the scanned write offset. A second crash with the log's end in such a hole then had no proof. The stamped size now grows only with frames that this process has completed.
