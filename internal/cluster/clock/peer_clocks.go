@@ -128,8 +128,8 @@ func (c *peerClocks) getConfirmedBound(getBound func(*peerClock) time.Duration) 
 	return values[wrongClockCount-1]
 }
 
-// confirmBound is getConfirmedBound. While the result is above limit, it waits for one new sample of each peer.
-func (c *Clock) confirmBound(limit time.Duration, getBound func(*peerClock) time.Duration) time.Duration {
+// confirmBound is getConfirmedBound. While the result is above limit, it waits up to timeout for one new sample of each peer.
+func (c *Clock) confirmBound(limit, timeout time.Duration, getBound func(*peerClock) time.Duration) time.Duration {
 	scheduler, clocks := c.config.Scheduler, &c.peerClocks
 	calledAt := scheduler.Now()
 	for {
@@ -144,7 +144,7 @@ func (c *Clock) confirmBound(limit time.Duration, getBound func(*peerClock) time
 		if clocks.callEnded == nil {
 			clocks.callEnded = &sched.Event{}
 		}
-		callEnded, remainingTime := clocks.callEnded, calledAt+resampleTimeout-scheduler.Now()
+		callEnded, remainingTime := clocks.callEnded, calledAt+timeout-scheduler.Now()
 		clocks.mutex.Unlock()
 		if bound <= limit || !isPending || remainingTime <= 0 {
 			return bound
@@ -156,12 +156,17 @@ func (c *Clock) confirmBound(limit time.Duration, getBound func(*peerClock) time
 // ConfirmTime corrects the local time of a past event for what the local clock may have gained since: the event is at
 // least as old as the result says. It samples the peers again unless the result is at most limit.
 func (c *Clock) ConfirmTime(localTime, limit time.Duration) time.Duration {
+	return c.ConfirmTimeWithin(localTime, limit, resampleTimeout)
+}
+
+// ConfirmTimeWithin is ConfirmTime with the samples that arrive within timeout. With fewer, the result is only later.
+func (c *Clock) ConfirmTimeWithin(localTime, limit, timeout time.Duration) time.Duration {
 	if now := c.config.Scheduler.Now(); now <= limit && time.Duration(c.peerClocks.lastSentAt.Load()) < localTime {
 		return max(localTime, now)
 	}
 	// A sample confirms no time after it, so its result is best when it is first seen.
 	results := map[*peerClock]time.Duration{}
-	confirmed := c.confirmBound(limit, func(peer *peerClock) time.Duration {
+	confirmed := c.confirmBound(limit, timeout, func(peer *peerClock) time.Duration {
 		result := c.config.Scheduler.Now() - peer.getMinElapsed(localTime)
 		if earlier, isKnown := results[peer]; isKnown {
 			result = min(result, earlier)
@@ -175,7 +180,7 @@ func (c *Clock) ConfirmTime(localTime, limit time.Duration) time.Duration {
 // ConfirmProgress reports whether the local clock has lost at most maxLoss between localTime and this call.
 func (c *Clock) ConfirmProgress(localTime, maxLoss time.Duration) bool {
 	calledAt := c.config.Scheduler.Now()
-	return maxLoss >= c.confirmBound(maxLoss, func(peer *peerClock) time.Duration {
+	return maxLoss >= c.confirmBound(maxLoss, resampleTimeout, func(peer *peerClock) time.Duration {
 		if peer.getLatest().sentAt < calledAt {
 			return sched.Forever
 		}

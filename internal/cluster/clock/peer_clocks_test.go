@@ -3,6 +3,9 @@ package clock
 import (
 	"testing"
 	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/testing/sim"
 )
 
 // Each case has the peer's time at the local times 0, 6, 12 and 18 s, and at an event at 9 s.
@@ -27,5 +30,24 @@ func TestConfirmedElapsedTimeIsALowerBound(t *testing.T) {
 		if elapsed != test.expected*time.Second || elapsed > exact {
 			t.Errorf("%s: %v are confirmed, expected %v of %v", name, elapsed, test.expected*time.Second, exact)
 		}
+	}
+}
+
+func TestConfirmationWithoutSamplesEndsAtItsTimeout(t *testing.T) {
+	const timeout = 10 * time.Millisecond
+	err := sim.NewWorld(1).Run(time.Minute, func(process *sim.Process) {
+		c := &Clock{config: Config{Scheduler: process}}
+		for _, address := range []string{"a", "b", "c"} {
+			c.AddSample(address, 0, process.Now())
+		}
+		sched.Sleep(process, time.Second)
+		startedAt := process.Now()
+		confirmed := c.ConfirmTimeWithin(startedAt-time.Second, startedAt-time.Second, timeout)
+		if now := process.Now(); now-startedAt != timeout || confirmed < startedAt {
+			t.Errorf("a time of %v was confirmed after %v, expected no earlier time than %v after %v", confirmed, now-startedAt, startedAt, timeout)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }

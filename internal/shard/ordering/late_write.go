@@ -24,6 +24,8 @@ const (
 	supersedePollInterval = 10 * time.Millisecond
 	// A wait at the leader of up to minLoggedWaitTime is not worth a confirmation. Its write seems that much later.
 	minLoggedWaitTime = 20 * time.Millisecond
+	// loggedWaitTimeout limits that confirmation, which on a slow network would wait for the slowest of all peers.
+	loggedWaitTimeout = 10 * time.Millisecond
 )
 
 // correctSignatureAge measures the age of a write's signature in cluster time, if that proves it to be older than
@@ -174,7 +176,7 @@ func (o *Orderer) SetOrigin(write *state.WriteOperation, precondition *sequencer
 	write.Origin, startedAt = precondition.DescribeLoggedOrigin(o.term.Sequencer)
 	write.Origin.Age = max(min(precondition.Timing.Age, precondition.ReceivedAt-startedAt), 0)
 	if arrivedAt := startedAt + write.Origin.Age; o.term.Now()-arrivedAt > minLoggedWaitTime {
-		confirmedAt := o.term.Clock.ConfirmTime(arrivedAt, arrivedAt+minLoggedWaitTime)
+		confirmedAt := o.term.Clock.ConfirmTimeWithin(arrivedAt, arrivedAt+minLoggedWaitTime, loggedWaitTimeout)
 		write.Origin.Age += o.term.Now() - confirmedAt
 	}
 }
