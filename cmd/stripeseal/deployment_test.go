@@ -137,6 +137,7 @@ func startLoadedCluster(t *testing.T, keyPrefix string) *localcluster.Cluster {
 	for _, result := range connection.Upload(t.Context(), "slides", tiles) {
 		requireNoError(t, result.Err)
 	}
+	clustertest.WaitForSeal(t, connection, "slides", keyPrefix)
 	follower := clustermap.Follower{FollowerName: clustermap.FollowerName{Bucket: "slides", Partition: 1, PartitionCount: 1}, Owner: "test", Sequence: 1}
 	follower.Progress.IncompleteSlides = []clustermap.IncompleteSlide{{Slide: keyPrefix}}
 	for _, isClaim := range []bool{true, false} {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"stripeseal/client"
+	"stripeseal/internal/testing/clustertest"
 	"stripeseal/internal/tools/command"
 )
 
@@ -51,6 +52,8 @@ func TestImportRestoresUnreadableTiles(t *testing.T) {
 		}
 	}
 
+	clustertest.WaitForSeal(t, restored, "other", "slide/")
+	clustertest.WaitForSeal(t, restored, "slides", hold.Prefix)
 	for index, member := range cluster.Nodes[:3] {
 		requireNoError(t, cluster.KillNode(index))
 		for _, path := range member.CapacityDevices {

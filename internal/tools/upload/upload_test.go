@@ -252,6 +252,7 @@ func checkUploadRepair(t *testing.T, retention time.Duration) {
 	requireNoError(t, err)
 	defer store.Close()
 	requireNoError(t, store.SetBucketSettings(ctx, "slides", client.BucketSettings{Retention: &retention}))
+	clustertest.WaitForSeal(t, store, "slides", "series/")
 	for index, member := range cluster.Nodes[:3] {
 		requireNoError(t, cluster.KillNode(index))
 		for _, path := range member.CapacityDevices {
