@@ -47,8 +47,8 @@ At 360 tiles a second, 72 MB of the scanners' 97 MB were staged.
 - One directory for each tile is staged, at 3.7x, and catches up at only 1.8 times the peak share. Batches by shard would need far more memory or a longer interval.
 - A flat directory is one partition. A round is a barrier, so a huge object or an unavailable shard delays the partition.
 - The follower itself does not run in the simulation, which has no HTTP. Its state and the listing of ranges do.
-- Not measured: a real link, several partitions, a first comparison at scale.
+- Not measured: a real link, a first comparison at scale. [Deletes and partitions](../measurements/fleet-level-3.md#the-second-site-with-deletes-and-partitions) have one run each.
 - The audit copy is not redacted by later purges. Holds arrive a few rounds after `complete_until`.
-- The measured load has no reads or deletes. Only the last Deep Zoom run has the checks before each write, which add a round trip to overwrites and deletes.
+- Only the last Deep Zoom run has the checks before each write, which add a round trip to overwrites and deletes.
 - An unreadable tile of the source takes 10 s to fail, 128 at a time: 1,657 of them held one round for 144 s.
 - The service unit has passed only `systemd-analyze verify`.

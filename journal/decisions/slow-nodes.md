@@ -77,6 +77,7 @@ so the veto by late timers is not always enough on a saturated machine.
 
 ## Open
 
+- Near saturation, verdicts can spread an overload: see [the runs on separate machines](../measurements/fleet-level-3.md#what-we-found).
 - A flapping link was named after 13 s in one of six runs, which missed L7 for puts (397 ms against 18). The other five took 8 s, two outages. It probably needed a third.
 - L7 at the whole peak share has only the single runs above.
 - Until the verdict, requests to a node with a slow link or processor wait longer than the 1.5 s of a failover.

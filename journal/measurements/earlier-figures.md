@@ -162,3 +162,36 @@ The journal's scan is 3.5 s of a restart, and grows by 2.7 s for each GiB at 400
   [tables of their own](../decisions/pebble.md#a-table-for-each-slide), and add about 0.45, or 0.38 with `memtable_size = "128MiB"`. Both are scaled from [an index 32 times smaller](../decisions/pebble.md#level-sizes).
 - A completely full 2 GiB journal would bring a restart to between 8.5 and 10 s.
 - At 1,000 nodes, the cost of a request should be unchanged, and so should a node's idle cost. The control group's leader takes one heartbeat a second from each node, about 0.17 cores.
+
+## 600 separate machines
+
+These are single runs of version 2, through S3 with TLS, on throttled nodes. Each node has its own virtual machine on a network that is tunnelled in software, which
+takes as much CPU as the node itself. Each client machine uploads its own slides, and loads its own gateways. Every answer was checked, and none was wrong.
+Latencies are the median client's, with the worst client's in parentheses. [The journal](fleet-through-s3.md) has the details.
+
+```sh
+stripeseal bench peak --endpoint URLS --seed N --size 1000MiB --preloaded --peak-multiple 0.5 --nodes 10 --scanners 20 --samplers 4 --duration 110s
+```
+
+| 600 three-core nodes in 15 racks, 60 clients | Operations/s | Failed, or dropped by the generator | Put p99, ms | Viewport p99, ms | Longest put, s |
+|---|---|---|---|---|---|
+| 5% of the peak share | 30,000 | 0 | 74 (151) | 68 (219) | 0.2 (0.4) |
+| Half of it, while two racks of version 1 are upgraded, each at once | 302,000 | 0.22% | 192 (5,943) | 571 (7,311) | 1.2 (9.7) |
+| Half of it with samplers, while two adjacent nodes are destroyed and rebuilt | 311,000 | 56 reads of 34 million, all before the loss | 90 (834) | 195 (2,775) | 0.8 (4.6) |
+| The whole peak share | 478,000 of 605,000 | 15% | 4,080 (11,362) | 6,660 (17,416) | 9.2 (21) |
+
+- **The targets are missed: three cores are too few for the peak share on this network.** The hosts also withheld up to 1.4 of a machine's cores, and the clients saturated.
+- At half the share, the put p99 of the median second was 54 ms before the loss and 62 ms in the repair, against 27 ms at 5%. The health was `ok` 44 s after the loss, with a repair delay of 15 s.
+- The loss failed no request. The upgrade ran without a load balancer, and 149 requests lost their connection. Its other failures were refusals, nearly all of reads, which began before the first restart.
+- `init` took 6 s. `status` calls a shard unavailable if its leader is too busy to answer it.
+
+| The median node, and the busiest | Half the share | The whole share | Projected to 1,000 nodes |
+|---|---|---|---|
+| Cores | 0.71 (1.06) | 0.95 (1.35), saturated | The same: nothing batches at either size |
+| Resident memory, with `cache_size = "16MiB"` | 0.6 (2.3) GiB | 1.0 (2.4) GiB | The same, plus that of the further connections |
+| TCP connections, with those of S3 clients | 1,040 (2,570) | 1,950 (2,780) | Up to two thirds more |
+
+| Rebuilds under the peak share | Time | Put p99 in the median second |
+|---|---|---|
+| Two of 24 six-core nodes, with 20 GB of chunks each | 674 s | 64 to 71 ms, from 35 ms |
+| The SSD of one of 5 eight-core nodes, with 100 million index entries | 375 s, and no failed request | Not usable: the host withheld half of that machine's time |
