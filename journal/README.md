@@ -7,14 +7,19 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 - [Abandoned stripes and the write budget](decisions/abandoned-stripes.md)
 - [Abandoned S3 writes](decisions/abandoned-writes.md)
+- [Reads do not wait for aligned rounds](decisions/aligned-reads.md)
+- [Aligned rounds](decisions/aligned-rounds.md)
 - [S3 GETs without a waiting goroutine](decisions/async-get.md)
 - [The audit log](decisions/audit-log.md)
 - [Batch reads over HTTP](decisions/batch-reads.md)
 - [Import from another S3 store](decisions/bucket-import.md)
 - [Usage of each bucket](decisions/bucket-usage.md)
+- [Moving write budget between shards](decisions/budget-transfer.md)
 - [Bulk traffic and the write tail](decisions/bulk-traffic.md)
 - [Cached reads: hops, handoffs and threads](decisions/cached-reads.md)
+- [Clock samples on replication messages](decisions/carried-clock-samples.md)
 - [Renewing certificates](decisions/certificate-renewal.md)
+- [Change feed](decisions/change-feed.md)
 - [Concurrent CI steps](decisions/ci.md)
 - [Which clocks may date a change](decisions/clock-confirmation.md)
 - [Cluster time](decisions/cluster-time.md)
@@ -43,23 +48,30 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [One owner of index entries](decisions/index-owner.md)
 - [The slowest cells of each interface](decisions/interfaces.md)
 - [Large objects](decisions/large-objects.md)
+- [Sending a slide's requests to its leader's node](decisions/leader-affinity.md)
+- [The leader's SSD is one of five](decisions/leader-ssd-stall.md)
 - [Legal holds](decisions/legal-holds.md)
 - [The position of a TileLoader under Lightning](decisions/lightning-position.md)
 - [The load generator's cost and its model](decisions/load-generator.md)
 - [Locate-and-fetch against the leader's read path](decisions/locate-and-fetch.md)
+- [Names in shard boundaries](decisions/names-in-boundaries.md)
 - [Judging nodes by their peers](decisions/node-health.md)
 - [The collector and the expirer leave the client](decisions/node-logic-outside-the-client.md)
 - [One read path](decisions/one-read-path.md)
+- [One write ledger measures worse than four](decisions/one-write-ledger.md)
+- [What an operator sees, encryption, and containers](decisions/operator-view.md)
 - [Overload: windows that follow the cluster's speed](decisions/overload.md)
 - [Packing tiles into stripes](decisions/packing.md)
 - [Pebble's settings](decisions/pebble.md)
 - [Placement groups](decisions/placement-groups.md)
 - [Zarr's delete_dir fences the prefix, and then deletes by key](decisions/prefix-fence-for-zarr.md)
 - [What earlier systems taught us](decisions/prior-art.md)
+- [A reserve of processors](decisions/processor-reserve.md)
 - [Proposals in rounds, and the CPU of the peak mix](decisions/proposal-rounds.md)
 - [A purge rewrites only what it names (N11, K28)](decisions/purge-cost.md)
 - [Keys in the records of dead segments](decisions/purge-of-kept-records.md)
 - [The Python package](decisions/python-package.md)
+- [Quotas of buckets, and the verb `import`](decisions/quotas.md)
 - [Spellings of a rack label](decisions/rack-labels.md)
 - [Racks, and which nodes are safe to stop](decisions/racks.md)
 - [Read-ahead and the cache](decisions/read-ahead.md)
@@ -67,33 +79,47 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The read path's CPU time](decisions/read-path.md)
 - [Rebalancing and widening](decisions/rebalance.md)
 - [Refused writes](decisions/refused-writes.md)
+- [Repair of a dense machine](decisions/repair-spread.md)
 - [Replication: three payload copies among five voters](decisions/replication-hedging.md)
 - [Replication: elections, snapshots and old disks](decisions/replication-recovery.md)
 - [Restart and index size at 333 million entries](decisions/restart.md)
+- [Retained blocks](decisions/retained-blocks.md)
+- [Retention and its lock](decisions/retention.md)
 - [Routing and listing in the client](decisions/rpc-routing.md)
 - [RPC transport: system calls for each call](decisions/rpc-transport.md)
+- [Scanner upload: resume by comparing ETags, and send only finished slides](decisions/scanner-upload.md)
 - [What a prefix selects](decisions/scopes.md)
 - [Seals and write latency on separate machines](decisions/seal-pacing.md)
+- [Second site: rounds that compare ranges, and a record in the control group](decisions/second-site.md)
+- [Sector stamps](decisions/sector-stamps.md)
+- [Segment records stay on the SSD](decisions/segment-table.md)
 - [One selection by name](decisions/selection-by-name.md)
 - [One owner for each piece of shard state](decisions/shard-ownership.md)
 - [Shard state: one index, conditional relocation, no seal intent](decisions/shard-state.md)
 - [What bounds shuffled reads](decisions/shuffled-reads.md)
 - [Caching of responses to tokens and presigned URLs](decisions/signed-url-caching.md)
 - [The whole-cluster simulation](decisions/simulation.md)
+- [Slide index](decisions/slide-index.md)
 - [Slide records](decisions/slide-records.md)
+- [A copy of the slot table on its own disk](decisions/slot-table-copy.md)
 - [Slots and the slot table](decisions/slots.md)
+- [Slow nodes](decisions/slow-nodes.md)
 - [Snapshots of a large index](decisions/snapshots.md)
 - [The source layout and its names](decisions/source-layout.md)
 - [One rule for space](decisions/space-rule.md)
 - [Payloads that fill the padding](decisions/split-payloads.md)
 - [The commit window](decisions/ssd-journal-commit-window.md)
 - [The journal's layout and recovery](decisions/ssd-journal.md)
+- [The staging code by payload size](decisions/staging-code-by-size.md)
 - [Stalled callers](decisions/stalled-callers.md)
 - [The status page](decisions/status-page.md)
 - [Supported releases, and the raise from level 1](decisions/supported-releases.md)
 - [Order of tiles inside a segment](decisions/tile-order.md)
+- [Undelete](decisions/undelete.md)
 - [Nodes of different sizes](decisions/uneven-capacity.md)
+- [Prototypes that missed a merge](decisions/unmerged-prototypes.md)
 - [Verified time](decisions/verified-time.md)
+- [Payloads staged apart, in a wider code](decisions/wider-staging-code.md)
 - [A stored write history](decisions/write-history.md)
 - [The tail of write latency](decisions/write-latency.md)
 - [The outcome of an interrupted write, and deleting a bucket](decisions/write-outcomes.md)
@@ -104,16 +130,23 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 - [Baseline](measurements/baseline.md)
 - [What the correctness fixes cost together](measurements/cost-of-fixes.md)
+- [Figures of earlier versions that were not repeated](measurements/earlier-figures.md)
+- [Separate machines at level 3](measurements/fleet-level-3.md)
 - [Separate machines through S3 with TLS](measurements/fleet-through-s3.md)
 - [The cost of an idle node](measurements/idle-cost.md)
+- [Independent check of the slide index, paged segments, slow nodes and the change feed](measurements/independent-check-density.md)
+- [Independent check of upload, the feed, undelete, retention, the second site and the new write path](measurements/independent-check-features.md)
+- [Final independent check of version 3](measurements/independent-check-final.md)
 - [Independent check of the fixes for feature level 3](measurements/independent-check-level-3.md)
 - [Independent check](measurements/independent-check.md)
 - [Key layouts that the store was not tuned for](measurements/key-layouts.md)
 - [The measurements of version 1](measurements/measurements-version-1.md)
 - [Measurements of version 2 against version 1](measurements/measurements-version-2.md)
 - [The documents against the list of promises](measurements/promises-review.md)
+- [The check of version 3 before its release](measurements/release-check.md)
 - [What separate machines showed](measurements/separate-machines.md)
 - [The shared cases at level 3](measurements/shared-cases-level-3.md)
+- [Both tables of targets, on version 3](measurements/targets.md)
 - [The whole peak on one machine](measurements/whole-peak.md)
 
 ## Bugs
@@ -177,6 +210,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The map's checkpoint lagged unseen, so a revoked credential returned](bugs/checkpoints/map-checkpoint-lags-unseen.md)
 - [An overwrite freed the segments that the last checkpoint names](bugs/checkpoints/overwrite-frees-checkpointed-segments.md)
 - [A rebalance left checkpoints with two parity chunks (B18)](bugs/checkpoints/rebalance-skips-checkpoint-parity.md)
+- [A restart caused a needless checkpoint](bugs/checkpoints/replay-dates-changes-by-batch.md)
 - [A recovery used an uncommitted checkpoint whose segments a full cluster had freed](bugs/checkpoints/uncommitted-checkpoint-names-freed-segments.md)
 
 ### cluster
@@ -191,6 +225,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`check-stop` did not cover old stripes that a rebalance moves (B13)](bugs/cluster/check-stop-ignores-moves.md)
 - [`check-stop` approved a third node while two were shutting down (B12)](bugs/cluster/check-stop-ignores-stopping-nodes.md)
 - [Added nodes made `check-stop` refuse a safe stop](bugs/cluster/check-stop-refuses-after-adding-nodes.md)
+- [A split's child ran jobs before its import, and its parent's replicas panicked](bugs/cluster/child-runs-jobs-before-import.md)
 - [A split's child took a term of its parent for its own](bugs/cluster/child-takes-parents-term-for-its-own.md)
 - [A node at another's address acknowledged that node's chunks (B1)](bugs/cluster/chunks-acknowledged-by-another-node.md)
 - [Without the control group, a Go client could not follow an earlier split](bugs/cluster/client-misses-split-without-control-group.md)
@@ -215,6 +250,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A client's call to a hung handler never timed out on a busy connection](bugs/cluster/hung-call-on-busy-connection.md)
 - [A shard that became idle cut its slides into parts that shared a stripe](bugs/cluster/idle-shard-cuts-slides.md)
 - [`init --no-wait` forgot the settings of the cluster](bugs/cluster/init-forgets-its-flags.md)
+- [Replicas counted a slide's partitions differently](bugs/cluster/insert-after-block-delete.md)
 - [`status` called lagging voters unreadable data](bugs/cluster/lagging-voters-called-unreadable-data.md)
 - [Large copies could evict each other](bugs/cluster/large-copies-evict-each-other.md)
 - [On saturated processors, late probes multiplied the reads of a batch](bugs/cluster/late-probes-multiply-bulk-reads.md)
@@ -231,6 +267,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [One rack held three of five voters (B17)](bugs/cluster/rack-holds-a-quorum.md)
 - [After a lost rack's repair, only a manual rebalance restored the rack limit (row 65)](bugs/cluster/rack-limit-not-restored.md)
 - [A denied or refused DeleteBucket destroys parts (E4)](bugs/cluster/refused-bucket-delete-aborts-uploads.md)
+- [A node stayed refused after two wipes and an address swap](bugs/cluster/refused-disks-after-address-swap.md)
 - [A refused `init` still founded a cluster on one node (D24)](bugs/cluster/refused-init-founds-a-cluster.md)
 - [Each retry of a large object that did not fit rewrote all free space](bugs/cluster/refused-object-rewrites-free-space.md)
 - [In a partial partition, reads used a relay that was cut off too](bugs/cluster/relay-is-cut-off-too.md)
@@ -240,6 +277,8 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The largest `--repair-delay` made every node lost (F18)](bugs/cluster/repair-delay-overflows.md)
 - [A move that makes room for a repair always chose the same node](bugs/cluster/repair-move-repeats-refusing-node.md)
 - [A restarted node got no chunks for 5 s](bugs/cluster/restarted-node-avoided.md)
+- [A scan timed out while two working nodes were demoted](bugs/cluster/scan-decodes-around-flapping-nodes.md)
+- [A failover took three terms, and a waiting put was refused](bugs/cluster/second-handover-after-election.md)
 - [Time on a slow link still used up the Go client's timeout](bugs/cluster/slow-link-uses-up-timeout.md)
 - [Half a shard was unavailable after a handoff without the control group](bugs/cluster/split-without-control-group.md)
 - [Another client missed the deletion of a bucket for 30 s (row 25)](bugs/cluster/stale-client-misses-bucket-deletion.md)
@@ -247,7 +286,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Stopping drained nodes stopped the cluster](bugs/cluster/stopped-drained-nodes-stop-service.md)
 - [`status` overstates the survivable failures](bugs/cluster/survivable-failures-overstated.md)
 - [A closed-loop upload of tiny tiles was refused (row 40), and stalls under saturation](bugs/cluster/tiny-tile-uploads-refused.md)
-- [A fast upload of tiny tiles is refused for overload (open)](bugs/cluster/tiny-upload-refused.md)
+- [A fast upload of tiny tiles was refused for overload (K29)](bugs/cluster/tiny-upload-refused.md)
 - [Health stayed `ok` with a deleted marker, a replaced table or a read-only disk (K16)](bugs/cluster/unnoticed-markers-tables-and-refused-writes.md)
 - [`export` and `import` exited with 0 despite a damaged manifest](bugs/cluster/unreadable-manifest-goes-unnoticed.md)
 - [Unreadable shared segments stopped the compaction of the others](bugs/cluster/unreadable-shared-segments.md)
@@ -512,6 +551,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A preallocated capacity file took no seals, and a file system without a size no puts](bugs/space/preallocated-file-takes-no-seals.md)
 - [After the replacement of a dead node, no rebalance restored rack redundancy](bugs/space/rebalance-keeps-stripes-too-wide-for-racks.md)
 - [A rebalance never ended if a destination's file system was full](bugs/space/rebalance-writes-to-a-full-file-system.md)
+- [Full-cluster tests that failed with some schedules](bugs/space/repair-backoff-blocks-compaction.md)
 - [A repair never ended if its only spare nodes were full](bugs/space/repair-stalls-on-full-spares.md)
 - [Repair waited for a spare node whose file system was full](bugs/space/repair-waits-for-full-file-system.md)
 - [A fragmented reserve, and the reads of a slot table rebuild (open)](bugs/space/reserve-and-rebuild-overheads.md)
@@ -565,6 +605,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A create-only put over an existing key was acknowledged](bugs/write-ordering/create-only-put-is-superseded.md)
 - [A denied prefix delete made other callers' puts fail](bugs/write-ordering/denied-prefix-delete-blocks-puts.md)
 - [A PUT was acknowledged and dropped in a failover (A1)](bugs/write-ordering/failover-loses-put.md)
+- [A proxy's copy was applied twice if its first result was already summarized](bugs/write-ordering/fresh-copy-after-summary.md)
 - [An abandoned PUT whose body had not begun undid a delete](bugs/write-ordering/head-without-body-undoes-delete.md)
 - [A delete that a legal hold refuses still deletes tiles (E5)](bugs/write-ordering/held-delete-has-effects.md)
 - [A held write undid a later one when its transit to the leader was slow](bugs/write-ordering/held-write-in-a-partial-partition.md)
@@ -589,7 +630,9 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A PUT whose body was held undid a later DELETE (A10)](bugs/write-ordering/stalled-body-undoes-delete.md)
 - [After a pause of its virtual machine, a gateway's writes were dropped (A3)](bugs/write-ordering/stopped-gateway-clock-loses-put.md)
 - [A pause of a leader's virtual machine dropped acknowledged PUTs (A2)](bugs/write-ordering/stopped-leader-clock-loses-put.md)
+- [Copies of summarized writes](bugs/write-ordering/summarized-copies.md)
 - [After a suspension of all nodes, new tiles expire early](bugs/write-ordering/suspension-dates-tiles-early.md)
 - [The request IDs of a tar upload depended on the gateway's MIME table](bugs/write-ordering/ticket-depends-on-mime-table.md)
+- [A write that was never compared with its date hid earlier changes](bugs/write-ordering/unchecked-write-hides-change.md)
 - [A held DELETE undid a PUT that had waited without being late](bugs/write-ordering/wait-with-a-cached-fence-looks-like-slow-signer.md)
 - [A put of a hot key is refused although its caller waits (row 60; open)](bugs/write-ordering/waiting-put-refused-in-failover.md)
