@@ -197,31 +197,16 @@ func newCollector(machine *simcluster.Machine) *object.Collector {
 
 // runLatestLevelSeeds runs a workload under random faults, by default for seedCount seeds. stream varies the options.
 func runLatestLevelSeeds(t *testing.T, seedCount, stream uint64, runWorkload func(*trial, []fault)) {
-	first, last := getSeedRange(t)
-	if last == defaultSeedCount {
-		last = seedCount
-	}
-	for seed := first; seed <= last; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			defer reportFailedSeed(t, seed)
-			// A wrong leader clock needs lifecycle rules of its own.
-			faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool { return candidate.name == "wrong leader clock" })
-			options, description := drawOptions(seed, faults, rand.New(rand.NewPCG(seed, stream)))
-			options.Settings.Level = clustermap.LatestLevel
-			runTrial(t, options, func(r *trial) {
-				r.logEvent("%s", description)
-				runWorkload(r, faults)
-			})
+	runSeeds(t, 1, seedCount, func(t *testing.T, seed uint64) {
+		// A wrong leader clock needs lifecycle rules of its own.
+		faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool { return candidate.name == "wrong leader clock" })
+		options, description := drawOptions(seed, faults, rand.New(rand.NewPCG(seed, stream)))
+		options.Settings.Level = clustermap.LatestLevel
+		runTrial(t, options, func(r *trial) {
+			r.logEvent("%s", description)
+			runWorkload(r, faults)
 		})
-	}
-}
-
-// reportFailedSeed prints a failed seed at once, for test/mutations/run.
-func reportFailedSeed(t *testing.T, seed uint64) {
-	if t.Failed() {
-		fmt.Printf("seed %d failed\n", seed)
-	}
+	})
 }
 
 func TestLargeObjectsUnderRandomFaults(t *testing.T) {
