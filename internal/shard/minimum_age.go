@@ -47,7 +47,9 @@ func (w *tileWriter) protectYoungTiles(request *protocol.WriteRequest, holds *cl
 	}
 	now, _ := w.term.Clock.Read()
 	check := &protocol.RetentionCheck{Cutoff: cutoff}
-	graceTime := int64(holds.GetPolicy(request.Bucket).MetadataGraceTime / time.Millisecond)
+	// After clocks were set back, Timestamp is the verified time, which a shutdown also sets back. Their distance
+	// shortens the grace time, so that it is open only by both.
+	graceTime := int64((holds.GetPolicy(request.Bucket).MetadataGraceTime - max(now.Timestamp.Sub(now.ClusterTime), 0)) / time.Millisecond)
 	for index := range request.Mutations {
 		mutation := &request.Mutations[index]
 		// An imported time would shorten the tile's retention.

@@ -40,3 +40,12 @@ I took the third row for the lookups of `dropFailedPuts`, and skipped those by t
 
 - `DeletePrefix` at the boundary of the retention is partial. The command checks first, by its own machine's clock.
 - A large put of another size is refused before its first piece. One of the same size, and a multipart upload, are refused only at the commit: they may be a repetition, which must succeed.
+
+## The grace time after clocks are set back
+
+The run of the planted bugs happened to try seed 1000 on the unpatched code, which failed. Nearly all nodes had stopped, so the verified time had lost 7 s. All clocks then stepped back by 55 minutes,
+so the verified time became the time of the check, and the grace time of a `zarr.json` was open again. The independent check had seen the same after a cold start, and we had only documented it.
+The distance of the two times now shortens the grace time, so both must be within it. Refusing every grace while they differ was rejected: one correction of the clocks by seconds would stop Zarr writers until `time confirm`.
+Whoever can stop all nodes and set most clocks to the time of the first write still reopens it, since no node then has evidence of a later time.
+
+That run took its seeds in the order of Go's scheduler, so CI tried other seeds each time. They now start in ascending order.
