@@ -195,3 +195,13 @@ stripeseal bench peak --endpoint URLS --seed N --size 1000MiB --preloaded --peak
 |---|---|---|
 | Two of 24 six-core nodes, with 20 GB of chunks each | 674 s | 64 to 71 ms, from 35 ms |
 | The SSD of one of 5 eight-core nodes, with 100 million index entries | 375 s, and no failed request | Not usable: the host withheld half of that machine's time |
+
+## Uneven keys
+
+Version 1. A flat namespace split into eight shards within 3 s, and the handoff held writes for 34 to 91 ms.
+
+| Case | Thousand tiles/s | Of the even case |
+|---|---|---|
+| `put-even` | 357 (269 to 404) | |
+| `put-flat` | 214 (204 to 223) | 0.60 (0.55 to 0.76) |
+| `put-slide` | 191 (184 to 197) | 0.55 (0.47 to 0.68) |

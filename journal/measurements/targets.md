@@ -4,7 +4,8 @@ Every run is listed in its order. `targets.sh NAME` has each command. No run gav
 
 - *Idle* is a fresh 32-core virtual machine (AMD EPYC, 128 GiB) that ran nothing else (`bench_run`). The two commits alternated, three runs each. Before the runs, 40 to 70 GB were written to `/dev/shm` and deleted,
   because the first touch of a page is slow there. That removed the slow first run of earlier series. Devices are in RAM unless stated.
-- *Busy* is the shared machine, at a load average of 50 to 300. It is used only for byte counts.
+- *Busy* is the shared machine, at a load average of 50 to 300. It is used for byte counts, and for U2.
+- The runs named 5e7ecadf used that change on the main branch of a few minutes earlier. Two fixes followed ba5a1f84 (4acb952a and 49a559b8), and nothing here was repeated on them.
 
 ## To reach
 
@@ -15,10 +16,11 @@ ba5a1f84 is the code whose behaviour was frozen. The baseline 8700b23 ran before
 | W5 | 3.3 | 4.95 (busy, one run) | 4.13, 4.06, 4.14 | 3.58, 3.53, 3.53 | ba5a1f84, idle, on the disk | **Missed**. Journals 1.98, stripes 1.21, index 0.22, metadata 0.06; 3+2 fragments and stripes alone are 2.88 ([options](../decisions/wider-staging-code.md)). |
 | W6 | 4.7 | | 9.19 | 4.71 (db645681), 4.75, 4.75 | 5e7ecadf, busy, counters, 240 s after 300 s | **Missed** by 1%: journals take 3.17. One run of 18 minutes at 29035e4a had 4.66. |
 | C1 | 0.5 | 1,067, 1,041, 1,086 µs, without a ramp | 1,099, 1,129, 1,136 | 664, 644, 593 | ba5a1f84, idle | **Missed**: 0.57. [Rounds](../decisions/aligned-rounds.md) would save 8% more, and are off at this rate for the tail. Put p99 is worse: 11.1, 11.1, 10.6 ms against 9.1, 9.5, 10.6. |
+| L6 | 6x | | Write p99 at 4x: 21.9, 1,212, 25.6 ms | 3x: 16.1, 17.7, 16.4; 4x: 23.8, 58.6, 20.7; 6x: 1,122, 1,212, 909 | ba5a1f84, idle | **Missed**: 3x. At 6x, nodes and generator take 347 + 77 µs for each of 72,600 operations a second, which is 31 of 32 cores. The one stall of a second is not traced. |
 | T1 PUT | 8x | 50,474, 50,600, 50,485 | 39,249, 42,768, 40,949 | 44,789, 42,853, 46,811 | The same; SeaweedFS 8,364, 7,814, 8,420 | **Missed**: 5.4x, and still 11% below the baseline. One slide's leader is the limit. |
 | T1 GET | 6x | 89,100, 84,096, 89,447 | 123,522, 125,075, 111,993 | 137,898, 136,483, 126,512 | The same; SeaweedFS 29,934, 26,666, 29,999 | **Missed**: 4.6x. Not profiled in this series. |
 | U1 | 10,000; 1.4x | | No such command | 18,615, 18,688, 17,211; 19,405, 20,367, 19,633; 18,729, 19,698, 19,730; 1.26x | 0c01eb13, idle | Met. The documents had 25,100 to 26,700, from before `upload` checked descriptors; the difference is not traced. |
-| U2 | 1 s; 30 s | | Neither exists | Event: median 67 ms, longest 222 ms of 5,000 | 202c0708 or later, busy, one run | Met. The second site was not repeated; it had 3.9 to 6.2 s. |
+| U2 | 1 s; 30 s | | Neither exists | Event: median 67 ms, longest 222 ms of 5,000 | 5e7ecadf, busy, one run | Met. The second site was not repeated; it had 3.9 to 6.2 s. |
 
 At db645681, T1 was 39,902, 42,452, 40,270 PUTs and 123,746, 133,913, 131,146 GETs, against 40,916, 42,551, 42,114 and 108,987, 121,902, 122,024. So the gain in PUTs is small beside the spread between machines.
 
@@ -40,6 +42,8 @@ Others measured the remaining rows: S2 and L5 in [Scale](../../docs/scale.md#sep
 | T3 | 605,000 for 30 s | All served; 602,677, 603,057, 603,249 with the last requests | All served; 600,820, 602,660, 599,578 | db645681, idle | Kept, with longer tails: see below |
 | R2 | 100x boto3 | Not repeated; 131x to 145x when it was released | Key list 60,528, 65,115, 61,604; boto3 515, 550, 590: 118x, 118x, 104x | bb94f991, idle | Kept |
 | R3 | 20x | Not repeated; 22.5x | 8 workers 154,871, 160,335, 159,899: 26x to 27x | The same | Kept |
+| S1 | 300 nodes; 3 cores | Idle 1.68, 1.66, 1.54; longest stall 441, 476, 401 ms; 619, 635, 633 µs | Idle 2.30, 2.06, 2.15; 598, 406, 383 ms; 686, 671, 677 µs. All served. | ba5a1f84, idle; 6ff2f6d9 on another such machine | Kept, at a third more idle CPU and 7% more for each operation |
+| D1, D3 | | | Not repeated here: `TestRandomRecoveries` and `test/upgrade` check them, and the [independent check](independent-check-features.md) upgraded under load | | |
 | D2 | 2% | Not repeated | 1.00% for 6,000 stripes, and 0.94% after 24 repairs (`TestSixRandomFailuresRarelyLoseAStripe`) | 5e7ecadf, computed | Kept |
 
 The baseline's byte counts, one run each on the busy machine: W1 1.195; W2 uniform 1.650, and 1.97 in the worst turnover; W4 1.23.
@@ -49,7 +53,7 @@ The baseline's byte counts, one run each on the busy machine: W1 1.195; W2 unifo
 **Idle CPU.** 300 idle nodes took 2.97, 2.78 and 2.74 cores, against 1.68, 1.66 and 1.54 for 6ff2f6d9; the limit is 3. On 20 nodes the difference was only a fifth, so it had to grow with the cluster.
 I first suspected the new probes and clock samples, and was wrong. The merged profile of 200 nodes showed `GetGroups`, which copied and compared all nodes whenever a shard's job asked for the fill level, and the collector behind it.
 It now remembers the map that it has seen (5e7ecadf). Profile samples in 10 s, one run each on the busy machine: 7.40 s before, 4.30 s after, 3.68 s for 6ff2f6d9.
-A third of the rest is `fitGeometry`, which each leader calls in each pass and which also visits every node. It was so in 6ff2f6d9, and is the next thing to cache.
+With that, 300 idle nodes take 2.15 cores. A third of the rest is `fitGeometry`, which each leader calls in each pass and which also visits every node. It was so in 6ff2f6d9, and is the next thing to cache.
 
 **The whole peak** costs 37.8, 36.9 and 38.8 µs for each operation, against 36.1 in each run of 6ff2f6d9, on a machine that is nearly saturated. The upload p99 was 1,044, 477 and 1,119 ms against 635, 460 and 536,
 and the viewport p99 257, 74 and 166 ms against 122, 68 and 80. Not traced.

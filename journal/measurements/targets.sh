@@ -74,7 +74,6 @@ measure_u2() {
   wait
   remove_cluster
 }
-measure_second_site() { "$scripts/second_site.sh" "$STRIPESEAL" "$TMPDIR" --throttle --capacity-size 2GiB --journal-size 256MiB 2>/dev/null | sed 's/from a completion to the//'; }
 run_large_objects() {
   "$s3load" -phases bucket -bucket large
   "$scripts/large-objects.sh" "http://${S3_ENDPOINTS%%,*}" large | sed 's| MB/s||g; s/parts of //' | paste -sd';'
@@ -96,8 +95,6 @@ measure_peer_tools() {
   "$peers/stop.sh" "$cluster" KILL
   rm -rf "$cluster"
 }
-measure_layouts() { "$scripts/layouts.sh" "$TMPDIR" "$BASE_PORT" "deepzoom uuid single-frame" 100000 "" | tr -s ' '; }
-measure_uneven() { "$repository/test/scale/uneven-keys.sh" "$STRIPESEAL" put-even put-flat put-slide | grep -o '^put.*failed\|handoff.*' | paste -sd' '; }
 # measure_w2_faults kills two random nodes for 5 s, every 15 s.
 measure_w2_faults() {
   start_cluster --nodes 24 --shards 8 --chunk-size 128KiB --cache-size 32MiB --volatile-writes
