@@ -95,6 +95,17 @@ func TestGraceTimeOfZarrMetadataIsNeverExtended(t *testing.T) {
 	})
 }
 
+// The shutdown takes the verified time back to its stored value, which is within the grace time.
+func TestClocksThatAreSetBackReopenNoGraceTime(t *testing.T) {
+	const graceTime, key = 30 * time.Second, "slide.zarr/zarr.json"
+	runWithRetention(t, client.BucketSettings{Retention: new(day), MetadataGraceTime: new(graceTime)}, func(r *trial, _ *client.Client, putKey func(string) error) {
+		r.Require(putKey(key))
+		r.Sleep(2 * graceTime)
+		r.restartWithClockOffset(-10 * time.Minute)
+		requireErrors(r.Cluster, client.ErrRetention, map[string]error{"overwrite": putKey(key)})
+	})
+}
+
 func TestLockedRetentionCannotBeBypassed(t *testing.T) {
 	runWithRetention(t, client.BucketSettings{Retention: new(day), IsLocked: true}, func(r *trial, owner *client.Client, putKey func(string) error) {
 		requireErrors(r.Cluster, client.ErrDenied, map[string]error{"shortening": r.setRetention(heldBucket, time.Hour), "DeleteBucket": owner.DeleteBucket(background, heldBucket)})
