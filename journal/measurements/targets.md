@@ -5,7 +5,7 @@ Every run is listed in its order. `targets.sh NAME` has each command. No run gav
 - *Idle* is a fresh 32-core virtual machine (AMD EPYC, 128 GiB) that ran nothing else (`bench_run`). The two commits alternated, three runs each. Before the runs, 40 to 70 GB were written to `/dev/shm` and deleted,
   because the first touch of a page is slow there. That removed the slow first run of earlier series. Devices are in RAM unless stated.
 - *Busy* is the shared machine, at a load average of 50 to 300. It is used for byte counts, and for U2.
-- The runs named 5e7ecadf used that change on the main branch of a few minutes earlier. Two fixes followed ba5a1f84 (4acb952a and 49a559b8), and nothing here was repeated on them.
+- The runs named 5e7ecadf used that change on the main branch of a few minutes earlier. Three fixes followed ba5a1f84 (4acb952a, 49a559b8 and af809154), and nothing here was repeated on them.
 
 ## To reach
 
@@ -24,7 +24,7 @@ ba5a1f84 is the code whose behaviour was frozen. The baseline 8700b23 ran before
 
 At db645681, T1 was 39,902, 42,452, 40,270 PUTs and 123,746, 133,913, 131,146 GETs, against 40,916, 42,551, 42,114 and 108,987, 121,902, 122,024. So the gain in PUTs is small beside the spread between machines.
 
-Others measured the remaining rows: S2 and L5 in [Scale](../../docs/scale.md#separate-machines), L7 in [Slow nodes](../../docs/performance.md#slow-nodes), L8 in [Overload](../../docs/performance.md#overload), and S3 to S5 in [Scale](../../docs/scale.md#a-dense-node).
+Others measured the remaining rows: S2 and L5 in [the runs on separate machines](fleet-level-3.md), L7 in [Slow nodes](../../docs/performance.md#slow-nodes), L8 in [Overload](../../docs/performance.md#overload), and S3 to S5 in [Scale](../../docs/scale.md#a-dense-node).
 
 ## To keep
 
