@@ -21,12 +21,16 @@ Up to 75 callers use S3 and the Go client. At the end all nodes lose power, five
 | A control with the former 10 ms | Only restores and puts | 2.8 million | 0 in 1,107 restores |
 | Falsified record, 40 s | 36 acknowledged writes are recorded as refused, and a fifth of the restores use another time than the recorded one. | 1.0 million | 310, as required: 24 outside the restores |
 
-The first three runs include 803 restores, 597,000 puts that each had an event in the feed, and 13,758 denials by a locked retention. The upgrade runs leave out SDK retries, the proxy and the workload of large objects.
+The first three runs include 803 successful restores, 597,000 puts that each had an event in the feed, and 13,758 denials by a locked retention. The upgrade runs leave out SDK retries, the proxy and the workload of large objects.
 The rolling restart has no undelete period and no feed.
 
 **The violations with wrong clocks.** Restores of two slides brought back tiles that had been deleted shortly before their `--as-of`. Two clocks were 3 and 33 s ahead, the first of those nodes had just restarted, and two other nodes were paused.
 The checker left only 10 ms after a change, and `docs/undelete.md` asks for 1 s, so the checker required more than is promised. I then changed that margin, and nobody has reviewed the change.
 The control did not reproduce the failure, so the clean runs with 1 s are weak evidence. No key outside a restore was affected.
+
+A separate probe shows a mechanism that fits. A leader whose own clock is wrong dates a change by the upper bound of a peer's sample, which includes that sample's round trip.
+With two wrong clocks, two nodes down and a third right node paused for 300 ms at a time, `restore --list` dated 12 of 36 deletes up to 271 ms after their acknowledgement. With right clocks it dated none of 43 late.
+Without that slow node, the error was at most 5 ms in 9,658 deletes. A sample that takes over 1 s is discarded, which matches the documented second. That this caused the violations is inferred, not traced.
 
 ## Promises, and what checked them
 
@@ -88,7 +92,7 @@ These ran on ba5a1f84. Two product commits followed: the journal's fix for a tor
 | ba5a1f84 | `upload` cannot compare a tile that has lost both its content and its ETag. My "other specimen" differed only in such a tile, so it replaced that and completed the slide. Under a retention, its other size was refused. | **Open,** and inherent. The script's other specimen now differs in every tile. |
 | a435d29a | Repair is slow while shards split. After the loss of two of nine machines, 200 MB took 16 s with few shards, 63 s with about 100, and 147 s with about 250. With seven nodes and 20 shards it took up to 99 s. | **Open.** It always progressed, and the cause was not traced. |
 
-The history checker found only the last. The others came from reading the code, or from use by the manual.
+Of these, the history checker found only the last. The others came from reading the code, or from use by the manual.
 
 ## Earlier runs of the history checker
 
