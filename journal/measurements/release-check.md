@@ -20,9 +20,16 @@ On `db645681`, 182 of 195 cases pass as written, including clients/, the four me
 
 On `395534e9`, 183 cases and the seven copies ran again. Left out were the 22 GB case, the two with a virtual machine, and the nine that cannot pass as written.
 All pass but s3/held_put_after_split, whose upload caused no split. That set-up fails in 2 of 5 further runs on both `395534e9` and `db645681`, and the case passes in the others.
-A split by load needs two consecutive windows above the limit, which the short upload probably does not always fill.
 
 On `47bcca8a`, the four memory cases, the 22 GB case and the two with a virtual machine pass. They were not repeated on the frozen code, because CI needed the memory and the cores.
+
+**On the frozen code, `ba5a1f84`, 177 cases and five copies ran, three at a time. All pass but s3/held_put_after_split,** whose set-up failed in all 6 runs.
+It also failed in 3 of 3 alternating runs on each of `db645681` and `49a559b8`, so it is no regression between those. A split by load needs two consecutive windows above the limit,
+and the case's upload takes about 0.6 s. A copy with four times as many archives causes the split, and passes 3 of 3 on `49a559b8`.
+
+`49a559b8` adds a fix of the journal and a shorter wait for clock samples. On it, 15 cases of abandoned writes, retries and failover pass again. So do maintenance/drained_too_early_loses_tiles
+and the copy of recovery/returning_nodes_free_moved_chunks, which did not run on `ba5a1f84`. clients/import_fails_on_slow_link had not ended at the deadline; it last passed on `395534e9`.
+No case ran on a later commit.
 
 The five history/known_* scripts are limits, and are not counted above. Two pass. Two show their documented limits: a child process that hides a closed connection, and 503 for an overtaken write.
 known_01 times out, probably because the gateway delays its 503 by the signer's skew of 60 s, as documented.
@@ -75,3 +82,9 @@ Without import blocks, 12 pairs of places share six identical lines or more. Thr
 and a test compares them. The others are at most eight lines, mostly of set-up. Only `shard/delete_localities.go` and `delete_prefix.go` repeat logic: the commit of a slice.
 
 No file of the product has over 420 lines. The largest are `shard/sequencer/sequencer.go`, `replication/replica.go`, `host.go` and `snapshot.go`, and `shard/jobs/checkpoint_run.go` and `adopt.go`.
+
+## Open items
+
+- Three cases give no verdict: the two with nodes of version 1, and clients/python_retry_applies_write_twice.
+- The repository has no tag, so `deploy/release` names an archive by its commit unless `VERSION` is set.
+- Share the commit of a slice between the two kinds of prefix delete.
