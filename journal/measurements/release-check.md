@@ -28,7 +28,7 @@ It also failed in 3 of 3 alternating runs on each of `db645681` and `49a559b8`, 
 and the case's upload takes about 0.6 s. A copy with four times as many archives causes the split, and passes 3 of 3 on `49a559b8`.
 
 `49a559b8` adds a fix of the journal and a shorter wait for clock samples. On it, 15 cases of abandoned writes, retries and failover pass again. So do maintenance/drained_too_early_loses_tiles
-and the copy of recovery/returning_nodes_free_moved_chunks, which did not run on `ba5a1f84`. clients/import_fails_on_slow_link had not ended at the deadline; it last passed on `395534e9`.
+and the copy of recovery/returning_nodes_free_moved_chunks, which did not run on `ba5a1f84`. So does clients/import_fails_on_slow_link.
 No case ran on a later commit.
 
 The five history/known_* scripts are limits, and are not counted above. Two pass. Two show their documented limits: a child process that hides a closed connection, and 503 for an overtaken write.
