@@ -1,6 +1,6 @@
 # Final independent check of version 3
 
-A helper who wrote no product code tested unchanged binaries. **The final check is of commit 7dcf50cd,** whose last change of the product is 49a559b8. Data was RAM-backed, and the machine was shared, at a load average of 50 to 340, so nothing here is a timing.
+A helper who wrote no product code tested unchanged binaries. **The final check is of commit 7dcf50cd,** whose last change of the product is 49a559b8. One more followed, af809154, which had [a shorter check](#after-the-last-change). Data was RAM-backed, and the machine was shared, at a load average of 50 to 340, so nothing here is a timing.
 The history checker is the shared one with [this patch](history-checker-level-3.patch). The scripts are Python on the harness of the shared cases, and are not in the repository.
 
 The runs with wrong clocks are the exception to "unchanged": the same source was built with an overlay of Go's package `time`, in which `Now` adds an offset from a mapped file. Each node has its own file.
@@ -31,6 +31,12 @@ The control did not reproduce the failure, so the clean runs with 1 s are weak e
 A separate probe shows a mechanism that fits. A leader whose own clock is wrong dates a change by the upper bound of a peer's sample, which includes that sample's round trip.
 With two wrong clocks, two nodes down and a third right node paused for 300 ms at a time, `restore --list` dated 12 of 36 deletes up to 271 ms after their acknowledgement. With right clocks it dated none of 43 late.
 Without that slow node, the error was at most 5 ms in 9,658 deletes. A sample that takes over 1 s is discarded, which matches the documented second. That this caused the violations is inferred, not traced.
+
+## After the last change
+
+af809154 changes one line, for the grace time of Zarr's metadata. On fd0dcc3c, which has it, a run of 95 s with nine kinds of faults and all workloads had 0 violations in 2.1 million key operations.
+In the clock script, a cold start with clocks that were set back no longer opened the grace time. Its last step loses every SSD seconds after the delete of a slide, and that time one slide of four was not retained afterwards.
+A recovery may undo such a recent delete, but the script did not record whether the slide was live again.
 
 ## Promises, and what checked them
 
@@ -65,7 +71,7 @@ Kubernetes, the macOS and Windows programs, PyTorch, clocks that run fast, anyth
 
 ## Scripts
 
-These ran on ba5a1f84. Two product commits followed: the journal's fix for a torn move, and a shorter wait for clock samples. The repair script and the power failures were repeated after the first.
+These ran on ba5a1f84. Two product commits followed: the journal's fix for a torn move, and a shorter wait for clock samples. The power failures were repeated after the first, and the cycle model, tokens, repair and one purge on 7dcf50cd.
 
 | Script | What it does | Result |
 |---|---|---|
@@ -73,7 +79,7 @@ These ran on ba5a1f84. Two product commits followed: the journal's fix for a tor
 | Model run | As in the [earlier check](independent-check-features.md), with restores, the feed and a backup | No difference |
 | Readers | Nine Deep Zoom, Zarr, flat and numbered slides are replaced in steps, under splits and kills. `scan`, `require_complete` and `StorageIndex` must return one whole upload, or raise. | 1,542 reads were whole, and 2,510 raised. |
 | Tokens | Tokens of the Go and Python clients for nine prefixes, against 37 keys with similar names, by gets and archives; other operations, expiry and revocation; hints with a paused and a killed leader | Pass |
-| Clocks | Two or all clocks step by 50 minutes or by years, with cold starts and `time confirm`. A control with `--count-as-age` loses every tile, version and upload. | Pass with clocks ahead. Clocks behind and a recovery ran only at db645681: see the grace time below. |
+| Clocks | Two or all clocks step by 50 minutes or by years, with cold starts and `time confirm`. A control with `--count-as-age` loses every tile, version and upload. | Pass with clocks ahead. Clocks behind and a recovery ran at db645681 and fd0dcc3c: see the grace time below. |
 | Purge | A twelfth of the slides of a cluster that is 94% full, with shared segments and a kill, with and without an undelete period | No purged string is in any file, and all other tiles are exact. |
 | Repair | Three of five nodes lose their capacity disks. Another specimen must be refused, and the right one must repair and complete the slides. | Pass in three buckets, after one failure that changed the script: see the findings. |
 | Power failures | All nodes at once, with small journals that recycle their files, and copies without holes | 36 rounds and 84,574 puts: none lost, and no state set aside |
@@ -87,7 +93,7 @@ These ran on ba5a1f84. Two product commits followed: the journal's fix for a tor
 | db645681 | `upload` could not repair an indexed slide that had lost its listing table and some content. It got 503 until its timeout. The control without a slide index was repaired. | Fixed in 68f55e21, after `unreadable --salvage`; verified |
 | db645681 | A gateway whose clock was over 15 minutes wrong answered every signature with 403, and stayed ready. | Fixed in eab67890 |
 | eab67890 | With that fix, two nodes down and one clock ahead, only the wrong gateway was ready. | Fixed in 454ac3f0, verified |
-| db645681 | If most clocks step back after a cold start, the grace time of Zarr's metadata opens again, also under a lock. | **Open**; `docs/retention.md` now says so. |
+| db645681 | If most clocks step back after a cold start, the grace time of Zarr's metadata opens again, also under a lock. | Narrowed in af809154, verified. `docs/retention.md` has the rest. |
 | 054213a3 | A plain `import` or an `export` copies a stale marker, so a half-deleted slide is complete in the copy. | **Open**; `docs/import.md` says so. |
 | ba5a1f84 | `upload` cannot compare a tile that has lost both its content and its ETag. My "other specimen" differed only in such a tile, so it replaced that and completed the slide. Under a retention, its other size was refused. | **Open,** and inherent. The script's other specimen now differs in every tile. |
 | a435d29a | Repair is slow while shards split. After the loss of two of nine machines, 200 MB took 16 s with few shards, 63 s with about 100, and 147 s with about 250. With seven nodes and 20 shards it took up to 99 s. | **Open.** It always progressed, and the cause was not traced. |
@@ -129,4 +135,5 @@ All were accepted, by reading.
 | `TestDeleteOfIndexedTilesLeavesSSDSpaceForTheirRestore` | A whole slide must now be deleted. The refusal is required for partial prefixes and for a restore. |
 | The tests of slow readers in `gateway/s3` | They wait for conditions. The timeout is now tested on pipelined requests, and no longer on a reused connection that had stalled before. |
 | Five tests that inspect chunks or the order of a scan | They first wait for the seal, and no assertion has changed. |
+| `runLatestLevelSeeds` | The same seeds and options, through `runSeeds` |
 | `FuzzDecode` | It no longer tells a nil slice from an empty one, which CBOR does not either. |
