@@ -36,7 +36,7 @@ Without that slow node, the error was at most 5 ms in 9,658 deletes. A sample th
 
 af809154 changes one line, for the grace time of Zarr's metadata. On fd0dcc3c, which has it, a run of 95 s with nine kinds of faults and all workloads had 0 violations in 2.1 million key operations.
 In the clock script, a cold start with clocks that were set back no longer opened the grace time. Its last step loses every SSD seconds after the delete of a slide, and that time one slide of four was not retained afterwards.
-A recovery may undo such a recent delete, but the script did not record whether the slide was live again.
+In three repetitions that slide was live again: the recovery had undone the delete, as documented. The older slides were still retained, but `restore --list` did not show them, since the confirmed clocks were a year ahead.
 
 ## Promises, and what checked them
 
