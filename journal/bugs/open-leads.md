@@ -232,3 +232,9 @@ A CI run of 2d407968 hung for 90 minutes, in a step that its output did not name
 Their fixers also reported these as closed: the audit of a recycled body, resent bucket changes, `checkReadError`, `firstFailureAt`, a slow Python put, a refused tar upload's memory,
 late 412s for large objects and DeleteObjects, relabeling after a readmission, and `TestManyInterleavedSlidesKeepTheirSegments`. A restart with a journal above its limit works.
 `sendInParts` and `serveHistory` are correct, by reading: a pause in the latter only makes changes seem later.
+
+## Live bytes after the overwrite of a large object
+
+Once, at 054213a3, during a stall of the whole machine of 15 s, `TestLargeObjects/overwritten_read` ended with `live_bytes` at exactly 64 MiB, a minute after an acknowledged overwrite of 64 MiB by 5 MiB.
+Two explanations fit. The collector dropped its one attempt to free the old pieces, which that test has no sweep to repeat, and the last status lacked the shard of the new ones. Or the overwrite was lost.
+About 350 repeats with paused and starved nodes showed neither, and the history checker found nothing with large objects under long pauses. The test now reads the object back, and prints the problems of the status.
