@@ -13,10 +13,12 @@ const (
 	Level2 Level = 2
 	// Level3 adds the formats that docs/internals/formats.md lists for it.
 	Level3 Level = 3
+	// Level4 adds the formats that docs/internals/formats.md lists for it.
+	Level4 Level = 4
 	// MinLevel is the lowest level at which this program runs. It raises stored data of a lower level when it starts.
 	MinLevel = Level2
 	// LatestLevel is the highest level that this program supports, and the level of a new cluster.
-	LatestLevel = Level3
+	LatestLevel = Level4
 )
 
 // GetLevel returns the feature level in force.

@@ -54,9 +54,10 @@ type applyContext struct {
 
 	// startPosition is that of the last command before the entries.
 	startPosition protocol.Fence
-	// operationPosition and hasLevel3 describe the current operation.
+	// operationPosition, hasLevel3 and hasLevel4 describe the current operation.
 	operationPosition tileindex.Position
 	hasLevel3         bool
+	hasLevel4         bool
 
 	// payload is that of the current entry, and payloadOffset the start of the current operation's part.
 	payload       *Payload
@@ -152,7 +153,7 @@ func (c *applyContext) applyEntry(entry replication.Entry, decoded Command) []Wr
 		c.changedPayloads = append(c.changedPayloads, c.payload)
 	}
 	results := make([]WriteResult, len(decoded.Operations))
-	c.hasLevel3, c.checkpoints.entryIndex = decoded.HasLevel3(), entry.Index
+	c.hasLevel3, c.hasLevel4, c.checkpoints.entryIndex = decoded.HasLevel3(), decoded.HasLevel4(), entry.Index
 	for index, applied := range decoded.Operations {
 		c.operationPosition = tileindex.Position{
 			Depth: c.rangeState.Load().Depth, Term: decoded.Position.Term, Index: entry.Index, Operation: index,

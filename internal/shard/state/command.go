@@ -18,6 +18,8 @@ const (
 	framedCommandVersion = 2
 	// level3CommandVersion has the same framing. It tells the apply that it may store the records of feature level 3.
 	level3CommandVersion = 3
+	// level4CommandVersion has the same framing. It selects the records and the results of feature level 4.
+	level4CommandVersion = 4
 )
 
 // Command is a decoded log entry.
@@ -32,9 +34,15 @@ type Command struct {
 // older map.
 func (c *Command) HasLevel3() bool { return c.version >= level3CommandVersion }
 
+// HasLevel4 is HasLevel3 for feature level 4.
+func (c *Command) HasLevel4() bool { return c.version >= level4CommandVersion }
+
 // ChooseCommandVersion returns the latest version that all nodes read.
 func ChooseCommandVersion(current *clustermap.Map) byte {
-	if current.HasLevel(clustermap.Level3) {
+	switch {
+	case current.HasLevel(clustermap.Level4):
+		return level4CommandVersion
+	case current.HasLevel(clustermap.Level3):
 		return level3CommandVersion
 	}
 	return framedCommandVersion
@@ -56,8 +64,8 @@ func AppendOperation(command, encoded []byte) []byte {
 func decodeCommand(encoded []byte) (Command, error) {
 	reader := wire.NewReader(encoded)
 	result := Command{version: reader.Byte(), Position: protocol.ReadFence(reader)}
-	if result.version > level3CommandVersion {
-		return result, fmt.Errorf("log entry has format version %d, but this release reads up to %d", result.version, level3CommandVersion)
+	if result.version > level4CommandVersion {
+		return result, fmt.Errorf("log entry has format version %d, but this release reads up to %d", result.version, level4CommandVersion)
 	}
 	var frame wire.Reader
 	for reader.Len() > 0 {
