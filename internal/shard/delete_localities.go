@@ -58,7 +58,7 @@ func (w *tileWriter) deleteBatch(sender caller, request *protocol.DeleteLocaliti
 		return nil, err
 	}
 	if request.ModifiedBefore == 0 {
-		w.term.Sequencer.FenceLocalities(localities...)
+		w.catalog.FenceLocalities(localities...)
 	}
 	maxLocalitySize := maxBatchedLocalitySize
 	if w.term.Sequencer.CountRefusals(precondition) >= maxBatchRefusalCount {

@@ -72,7 +72,7 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	w.term.Sequencer.Reservations.BeginAttempt(w.term.Scheduler, precondition)
 	// A late put is newer than ModifiedBefore. Only this shard's first slice needs to fence it.
 	if request.ModifiedBefore == 0 && (request.From == "" || request.GetStart(request.Bucket) == sender.keys.Start) {
-		w.term.Sequencer.FenceLocalities(scan.base + tile.RoutingKey(request.LocalityPrefix))
+		w.catalog.FenceLocalities(scan.base + tile.RoutingKey(request.LocalityPrefix))
 	}
 	var cursor protocol.Cursor
 	var pins writePins

@@ -25,7 +25,7 @@ func (w *tileWriter) fencePrefix(sender caller, request *protocol.FencePrefixReq
 		}
 		localities[index] = tile.NewPositionKey(request.Bucket, prefix, prefix)
 	}
-	w.term.Sequencer.FenceLocalities(localities...)
+	w.catalog.FenceLocalities(localities...)
 	// The floors of a deposed leader, or of one whose shard has split, would stop no put.
 	return nil, w.term.ReadInRange(sender.keys, func() error { return nil })
 }

@@ -7,8 +7,8 @@ import (
 )
 
 // A prefix delete leaves no trace in a shard that has no tile under the prefix. So it is committed in
-// each catalog shard that it reads, and the leader of a delayed put asks those. The delete commits before
-// it visits any locality, so a put that does not find it has a fence that prefix_fence.go rejects.
+// each catalog shard that it reads, and the leader of a delayed put asks those, unless the delete would have visited
+// the put's locality. The delete commits before it visits any, so a put that does not find it has a fence that prefix_fence.go rejects.
 
 // logPrefixDelete precedes a prefix delete's read of this shard's catalog records.
 func (l *leader) logPrefixDelete(key tile.RoutingKey) error {

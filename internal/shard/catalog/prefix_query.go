@@ -43,24 +43,44 @@ func (r *PrefixReport) Encode() [][]byte {
 	return [][]byte{wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(nil, r.Age), r.Age), r.End)}
 }
 
-// FindPrefixDelete returns a time by which all prefix deletes that cover one of putKeys
-// have started, which it may overstate up to since. It asks all catalog shards that a delete of one of
-// their prefixes reads: those from the key's locality to the key. The result is clock.Never if there has been none.
+// prefixSearch is the argument of the queries for one put or for several.
+type prefixSearch struct {
+	// keys is sorted catalog keys, and start the catalog key of their first locality.
+	start tile.RoutingKey
+	keys  []tile.RoutingKey
+	since time.Duration
+}
+
+// FindPrefixDelete returns a time by which all prefix deletes that cover one of putKeys have started, which it may
+// overstate up to since. It may omit those that will fence the keys after this call. The result is clock.Never if there
+// has been none, or if no other node was asked.
 func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, putKeys []tile.RoutingKey, since time.Duration) (startedBy time.Duration, _ error) {
-	startedBy = clock.Never
-	if len(putKeys) == 0 {
-		return startedBy, nil
+	localities := make([]tile.RoutingKey, len(putKeys))
+	for index, putKey := range putKeys {
+		localities[index] = putKey.GetLocality()
 	}
-	var keys, localities []tile.RoutingKey
+	if len(putKeys) == 0 || r.isUnfencedSince(sortKeys(localities), since) {
+		return clock.Never, nil
+	}
+	var keys, starts []tile.RoutingKey
 	for _, putKey := range putKeys {
 		_, key := putKey.Split()
 		keys = append(keys, tile.NewCatalogKey(bucket, key))
-		localities = append(localities, tile.NewCatalogKey(bucket, tile.GetLocalityPrefix(key)))
+		starts = append(starts, tile.NewCatalogKey(bucket, tile.GetLocalityPrefix(key)))
 	}
-	slices.Sort(keys)
-	for start := slices.Min(localities); start != "" && start <= keys[len(keys)-1]; {
-		holder, body := clusterMap.FindShard(start).ID, codec.AppendRoutingKeys(wire.AppendBytes(nil, start), keys)
-		body = wire.AppendUvarint(body, uint64(clock.GetMinAge(since, r.term.Now())))
+	search := prefixSearch{start: slices.Min(starts), keys: sortKeys(keys), since: since}
+	if holder := clusterMap.FindShard(search.start); holder.Range.Contains(slices.Max(search.keys)) {
+		return r.queries.findPrefixDelete(holder.ID, search)
+	}
+	return r.queryCatalog(search)
+}
+
+// queryCatalog asks all catalog shards that a delete of a prefix of the keys reads: those from a key's locality to the key.
+func (r *Registry) queryCatalog(search prefixSearch) (startedBy time.Duration, _ error) {
+	startedBy = clock.Never
+	for start := search.start; start != "" && start <= search.keys[len(search.keys)-1]; {
+		holder, body := r.term.Maps.GetMap().FindShard(start).ID, codec.AppendRoutingKeys(wire.AppendBytes(nil, start), search.keys)
+		body = wire.AppendUvarint(body, uint64(clock.GetMinAge(search.since, r.term.Now())))
 		reader, err := r.routes.callShard(holder, rpc.MethodFindPrefixDelete, body)
 		if err == nil {
 			if _, age := reader.Uvarint(), time.Duration(reader.Uvarint()); age < -clock.Never {

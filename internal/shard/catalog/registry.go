@@ -40,8 +40,9 @@ const (
 // removes a record only if the locality was empty and unpinned throughout a check. Additions and
 // removals carry rising generations, so a delayed removal cannot undo a later addition.
 type Registry struct {
-	term   *leadership.Term
-	routes routeTable
+	term    *leadership.Term
+	routes  routeTable
+	queries queryBatcher
 
 	mutex sync.Mutex
 	// localities is keyed by tile.RoutingKey.GetLocality.
@@ -49,17 +50,20 @@ type Registry struct {
 	shrunkAt       map[tile.RoutingKey]time.Duration
 	lastGeneration uint64
 	cursors        map[clustermap.ShardID]deletionCursor
+	eventTimes     localityTimes
 }
 
 // NewRegistry returns the registry of one term.
 func NewRegistry(term *leadership.Term, transport rpc.Transport) *Registry {
-	return &Registry{
+	r := &Registry{
 		term:       term,
 		routes:     routeTable{term: term, transport: transport, indirect: map[clustermap.ShardID]*indirectRoute{}},
 		localities: map[tile.RoutingKey]*registration{},
 		shrunkAt:   map[tile.RoutingKey]time.Duration{},
 		cursors:    map[clustermap.ShardID]deletionCursor{},
 	}
+	r.queries = queryBatcher{scheduler: term.Scheduler, runSearch: r.queryCatalog, queues: map[clustermap.ShardID][]*queryBatch{}}
+	return r
 }
 
 type registration struct {
@@ -190,13 +194,10 @@ func (r *Registry) register(registrations []*registration, generation codec.Cata
 func (r *Registry) selectEmpty(registrations []*registration) ([]*registration, error) {
 	var empty []*registration
 	for _, candidate := range registrations {
-		err := r.term.Index.Read(tileindex.GetLocalityRange(candidate.locality.Key), func(index *tileindex.Reader) {
-			if !index.Seek(candidate.locality.Key) {
-				empty = append(empty, candidate)
-			}
-		})
-		if err != nil {
+		if isEmpty, err := r.isEmpty(candidate.locality.Key); err != nil {
 			return nil, err
+		} else if isEmpty {
+			empty = append(empty, candidate)
 		}
 	}
 	return empty, nil
@@ -204,12 +205,15 @@ func (r *Registry) selectEmpty(registrations []*registration) ([]*registration, 
 
 // sendCatalogChange commits change for the records of the registrations, in the shards that hold them.
 func (r *Registry) sendCatalogChange(registrations []*registration, change state.CatalogOperation) error {
-	keys := make([]tile.RoutingKey, len(registrations))
+	keys, localities := make([]tile.RoutingKey, len(registrations)), make([]tile.RoutingKey, len(registrations))
 	for index, changed := range registrations {
 		keys[index] = tile.NewCatalogKey(changed.locality.Key.Split())
+		localities[index] = changed.locality.Key
 	}
-	slices.Sort(keys)
-	for keys = slices.Compact(keys); len(keys) > 0; keys = keys[len(change.Keys):] {
+	if !change.IsRemoval {
+		defer r.noteLocalityEvent(localities...)
+	}
+	for keys = sortKeys(keys); len(keys) > 0; keys = keys[len(change.Keys):] {
 		holder := r.term.Maps.GetMap().FindShard(keys[0])
 		count := 1
 		for count < min(len(keys), catalogBatchCount) && holder.Range.Contains(keys[count]) {
