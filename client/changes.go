@@ -128,7 +128,7 @@ func (c *Client) ReadChanges(ctx context.Context, bucket string, options ChangeO
 	} else if options.IsPresentOnly && cursor.Listing == nil {
 		return ChangePage{}, fmt.Errorf("%w: the cursor is past the present slides, and only those are selected", ErrInvalid)
 	}
-	request := protocol.ReadChangesRequest{IsSynced: options.IsSynced, Filter: protocol.ChangeFilter{
+	request := protocol.ReadChangesRequest{IsSynced: options.IsSynced, IsSmallPage: protocol.HasSmallPage(ctx), Filter: protocol.ChangeFilter{
 		Bucket: bucket, Prefix: options.Prefix, Scope: tile.Scope(options.Scope),
 		PartitionIndex: options.PartitionIndex, PartitionCount: options.PartitionCount,
 	}}
@@ -139,7 +139,10 @@ func (c *Client) ReadChanges(ctx context.Context, bucket string, options ChangeO
 			request.Wait = min(max(getRemainingWait(), 0), protocol.MaxChangeWait)
 		}
 		response, err := c.readChangeLog(ctx, request)
-		if err == nil && request.IsPositionOnly {
+		if err == nil && request.IsSmallPage && (request.IsPositionOnly || response.HasMore) {
+			cursor.Position, response.HasMore = &response.Next, true
+			return newChangePage(response.Changes, &cursor, &response), nil
+		} else if err == nil && request.IsPositionOnly {
 			request.Filter.Scope, response.HasMore = response.Scope, true
 			response.Changes, cursor.Listing, err = c.listSlides(ctx, request.Filter, *cursor.Listing)
 		}

@@ -113,7 +113,7 @@ func (r *shardReplica) StartLeading(termNumber, _ uint64) {
 	started.jobs = jobs.NewSet(service.jobs, term, started.catalog)
 	started.reader = &tileReader{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
 	started.writer = &tileWriter{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
-	started.feed = feed.Start(term, service.ChangeLogLimits)
+	started.feed = feed.Start(term, service.ChangeLogLimits, service.feedSlots)
 	started.writer.slides, started.jobs.Purger.PurgeFeed = started.feed.Slides, started.feed.PurgeNames
 	started.writer.recentDeletes = &r.recentDeletes
 	started.writer.orderer = service.ordering.NewOrderer(term, started.catalog)

@@ -97,6 +97,7 @@ type Service struct {
 	payloadCacheFreeBytes atomic.Int64
 	entryTable            *tileindex.EntryTable
 	shared                *leadership.Node
+	feedSlots             feed.ReadSlots
 	jobs                  *jobs.Node
 	stagingWindow         *sched.Semaphore
 	// expansionWindow has one unit for each of maxExpandingTileCount.
@@ -123,6 +124,7 @@ func NewService(config Config) *Service {
 		Config:     config,
 		entryTable: tileindex.NewEntryTable(cmp.Or(config.EntryCacheSize, tileindex.DefaultEntryCacheSize)),
 		jobs:       jobs.NewNode(config.Scheduler, config.Splits, config.SplitTileCount, config.SplitLoad),
+		feedSlots:  feed.NewReadSlots(config.Scheduler),
 		shared: &leadership.Node{
 			Scheduler: config.Scheduler, Logger: config.Logger, Maps: config.Maps, Router: config.Router, Stripes: config.Stripes, Clock: config.Clock, Chunks: config.Chunks,
 			Governor:         config.Governor,

@@ -118,5 +118,5 @@ func (r *request) listBuckets() error {
 		response.Buckets.Bucket = append(response.Buckets.Bucket, entry)
 		previousName = bucket.Name
 	}
-	return writeXML(r.exchange, response)
+	return r.writeListing(response)
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"net/http"
 	"strconv"
 	"time"
 
@@ -15,7 +16,13 @@ const (
 	changesParameter = "changes"
 	// maxChangeWait is below the idle timeout of common proxies. A longer wait is shortened to it.
 	maxChangeWait = 50 * time.Second
+	// changePageMemory covers a page that is not small: received, decoded and formatted.
+	changePageMemory = 32 << 20
+	// maxChangePageCount such pages are fetched at a time, so that a busy feed leaves work memory for listings.
+	maxChangePageCount = 4
 )
+
+var errTooManyFeedReaders = newError(http.StatusServiceUnavailable, "SlowDown", "too many readers are catching up with the change feed")
 
 var changesParameters = []string{"cursor", "prefix", "wait", "partition", "sync", "present"}
 
@@ -34,7 +41,10 @@ func (r *request) readChanges() error {
 	// Short waits let a shutdown and a revocation end the request.
 	for deadline := time.Now().Add(options.Wait); ; {
 		options.Wait = min(max(time.Until(deadline), 0), protocol.MaxChangeWait)
-		page, err := r.server.store.ReadChanges(r.connection.ctx, r.bucket, options)
+		page, err := r.server.store.ReadChanges(protocol.WithSmallPage(r.connection.ctx), r.bucket, options)
+		if err == nil && page.HasMore {
+			page, err = r.extendChangePage(page, options)
+		}
 		if err == nil {
 			err = access.checkValidity()
 		}
@@ -44,8 +54,24 @@ func (r *request) readChanges() error {
 		if len(page.Changes) > 0 || options.IsPresentOnly || !time.Now().Before(deadline) || r.server.isShuttingDown.Load() {
 			return r.writeJSON(page)
 		}
+		r.connection.releaseWorkMemory()
 		options.Cursor = page.Cursor
 	}
+}
+
+// extendChangePage appends the next page to a small one, and reserves work memory for it.
+func (r *request) extendChangePage(small client.ChangePage, options client.ChangeOptions) (page client.ChangePage, err error) {
+	if !r.server.changePages.Acquire(r.connection.ctx, 1, reserveTimeout) {
+		return page, errTooManyFeedReaders
+	}
+	defer r.server.changePages.Release(1)
+	if err := r.connection.reserveWorkMemory(changePageMemory, reserveTimeout); err != nil {
+		return page, err
+	}
+	options.Cursor, options.Wait = small.Cursor, 0
+	page, err = r.server.store.ReadChanges(r.connection.ctx, r.bucket, options)
+	page.Changes = append(small.Changes, page.Changes...)
+	return page, err
 }
 
 func parseChangeOptions(query sigv4.Fields) (client.ChangeOptions, error) {

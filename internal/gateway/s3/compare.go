@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"encoding/json"
 	"errors"
 	"slices"
 
@@ -64,6 +63,5 @@ func (r *request) compareETags() error {
 	}
 	r.audit.hasRecordedTiles = true
 	r.recordTiles(audit.ActionList, len(keys), func(index int) (string, error) { return keys[index], nil })
-	r.exchange.SetContentType("application/json")
-	return json.NewEncoder(r.exchange).Encode(comparisons)
+	return r.writeJSON(comparisons)
 }

@@ -87,9 +87,7 @@ func (r *request) readAuditLog() error {
 			return err
 		}
 		r.server.config.Audit.Add(&audit.Event{Caller: r.audit.caller, Action: audit.ActionRead, Outcome: audit.OutcomeOK, Bucket: tile.AuditBucket}, 1)
-		r.exchange.SetContentType("application/octet-stream")
-		r.exchange.SetBody(batch)
-		return nil
+		return r.writeBody("application/octet-stream", batch)
 	}
 	listed, err := r.server.store.List(r.connection.ctx, tile.AuditBucket, client.ListOptions{StartAfter: r.Query.Get("start-after"), Limit: auditKeyPageSize})
 	if err != nil {

@@ -170,7 +170,7 @@ func (r *request) getCORS() error {
 		return newError(http.StatusNotFound, "NoSuchCORSConfiguration", "the bucket has no CORS configuration")
 	}
 	r.exchange.SetContentType("application/xml")
-	r.exchange.SetBodyString(bucket.CORS)
+	r.exchange.Response.SetBodyRaw([]byte(bucket.CORS))
 	return nil
 }
 

@@ -181,9 +181,23 @@ func (r *request) setHeader(name, value string) {
 
 // writeJSON sends value in a response that no cache may store.
 func (r *request) writeJSON(value any) error {
+	var body bytes.Buffer
+	if err := json.NewEncoder(&body).Encode(value); err != nil {
+		return err
+	}
 	r.setHeader("Cache-Control", "no-store")
-	r.exchange.SetContentType("application/json")
-	return json.NewEncoder(r.exchange).Encode(value)
+	return r.writeBody("application/json", body.Bytes())
+}
+
+// writeBody counts body against the memory limit until it has been sent. A copy in the buffer of the response would stay
+// with the connection.
+func (r *request) writeBody(contentType string, body []byte) error {
+	if err := r.connection.reserveTileMemory(int64(cap(body))); err != nil {
+		return err
+	}
+	r.exchange.SetContentType(contentType)
+	r.exchange.Response.SetBodyRaw(body)
+	return nil
 }
 
 // setNoContent makes the response 204 unless err is not nil. It returns err.

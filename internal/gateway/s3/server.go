@@ -122,6 +122,7 @@ type Server struct {
 	extraHandler   fasthttp.RequestHandler
 	memory         resourcePool
 	workMemory     resourcePool
+	changePages    *sched.Semaphore
 	connections    resourcePool
 	admissionQueue admissionQueue
 	puts, reads    admission.Limiter
@@ -159,6 +160,7 @@ func NewServer(config Config) *Server {
 	}
 	server := &Server{
 		config:       config,
+		changePages:  sched.NewSemaphore(sched.Real{}, maxChangePageCount),
 		credentials:  credentialSource{isCurrent: config.HasCurrentCredentials},
 		extraHandler: fasthttpadaptor.NewFastHTTPHandler(config.ExtraHandler),
 	}

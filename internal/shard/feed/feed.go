@@ -27,8 +27,8 @@ type Feed struct {
 }
 
 // Start starts the publisher.
-func Start(term *leadership.Term, limits LogLimits) *Feed {
-	scheduler, slides := term.Scheduler, Slides{term: term}
+func Start(term *leadership.Term, limits LogLimits, slots ReadSlots) *Feed {
+	scheduler, slides := term.Scheduler, Slides{term: term, slot: slots.Descriptions}
 	f := &Feed{
 		Slides: slides,
 		Publisher: &Publisher{
@@ -36,7 +36,7 @@ func Start(term *leadership.Term, limits LogLimits) *Feed {
 			changed: scheduler.NewSignal(), urgent: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1),
 		},
 		Log: &LogServer{
-			term: term, slides: slides, log: term.State.GetChangeLog(), limits: limits.addDefaults(),
+			term: term, slides: slides, log: term.State.GetChangeLog(), limits: limits.addDefaults(), slots: slots,
 			syncLock: sched.NewSemaphore(scheduler, 1),
 		},
 	}

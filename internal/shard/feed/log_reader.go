@@ -95,7 +95,7 @@ func (l *LogServer) Read(request *protocol.ReadChangesRequest) (response protoco
 	if response.Next, response.Refusal, err = l.findStart(request); err != nil || response.Refusal != "" {
 		return response, err
 	}
-	page := pageReader{LogServer: l, filter: &request.Filter, response: &response}
+	page := pageReader{LogServer: l, request: request, response: &response, start: response.Next.Offset}
 	if request.IsPositionOnly {
 		page.checkOffset(response.Next.Offset)
 	} else if err = page.waitForChanges(deadline); err == nil && request.IsSynced && page.isAtEnd() {
@@ -108,7 +108,9 @@ func (l *LogServer) Read(request *protocol.ReadChangesRequest) (response protoco
 // pageReader fills one response.
 type pageReader struct {
 	*LogServer
-	filter             *protocol.ChangeFilter
+	request *protocol.ReadChangesRequest
+	// start is the offset of the page.
+	start              uint64
 	response           *protocol.ReadChangesResponse
 	pageSize, scanSize int
 }
@@ -131,6 +133,10 @@ func (p *pageReader) waitForChanges(deadline time.Duration) error {
 }
 
 func (p *pageReader) readSynced() error {
+	// Only a small page is held during the sync, for which any number of readers may wait.
+	if p.pageSize > protocol.SmallPageSize {
+		p.response.Changes, p.response.Next.Offset, p.pageSize, p.scanSize = nil, p.start, 0, 0
+	}
 	var done sched.Event
 	var completeUntil int64
 	p.term.Scheduler.Go(func() {
@@ -147,23 +153,36 @@ func (p *pageReader) readSynced() error {
 
 // readRecords continues to the end of the log, or of the page.
 func (p *pageReader) readRecords() error {
-	response := p.response
-	start := response.Next.Offset
-	response.Next.Offset = p.log.GetExtent().End
+	start, end := p.response.Next.Offset, p.log.GetExtent().End
 	defer p.checkOffset(start)
-	return p.log.VisitRecords(start, response.Next.Offset, func(record changelog.Record) bool {
-		if response.HasMore = p.pageSize > maxPageSize || p.scanSize > maxScanSize; response.HasMore {
-			response.Next.Offset = record.Offset
-			return false
-		}
+	if start >= end {
+		return nil
+	}
+	return runInSlot(p.term, p.slots.selectScanSlot(end-start), func() error {
+		p.response.Next.Offset = end
+		return p.log.VisitRecords(start, end, p.addRecord)
+	})
+}
+
+// addRecord returns false if the page ends before record.
+func (p *pageReader) addRecord(record changelog.Record) bool {
+	response := p.response
+	if response.HasMore = p.pageSize > maxPageSize || p.scanSize > maxScanSize; !response.HasMore {
+		changeCount := len(response.Changes)
 		for _, change := range record.Changes {
 			p.scanSize += change.GetSize()
-			if restricted, isSelected := p.filter.Restrict(change); isSelected {
+			if restricted, isSelected := p.request.Filter.Restrict(change); isSelected {
 				response.Changes, p.pageSize = append(response.Changes, restricted), p.pageSize+restricted.GetSize()
 			}
 		}
-		return true
-	})
+		if p.request.IsSmallPage && p.pageSize > protocol.SmallPageSize {
+			response.Changes, response.HasMore = slices.Clone(response.Changes[:changeCount]), true
+		}
+	}
+	if response.HasMore {
+		response.Next.Offset = record.Offset
+	}
+	return !response.HasMore
 }
 
 // checkOffset refuses the request unless the log has all records from offset on.

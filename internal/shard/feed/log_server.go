@@ -39,6 +39,7 @@ type LogServer struct {
 	slides Slides
 	log    *changelog.Log
 	limits LogLimits
+	slots  ReadSlots
 	// updated is set and replaced when the log changes.
 	updated atomic.Pointer[sched.Event]
 	// recoveries is that of the last map that a reader has used.

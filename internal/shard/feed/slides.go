@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
@@ -14,7 +15,11 @@ import (
 )
 
 // Slides reads the state of slides. A slide has a part in each shard that overlaps its keys.
-type Slides struct{ term *leadership.Term }
+type Slides struct {
+	term *leadership.Term
+	// slot is ReadSlots.Descriptions.
+	slot *sched.Semaphore
+}
 
 // PartRequest is that of rpc.MethodDescribeSlidePart. The keys from Start to End are within the slide and the shard.
 type PartRequest struct {
@@ -143,17 +148,34 @@ func (s Slides) Describe(request *protocol.DescribeSlidesRequest) (response prot
 	if len(request.Slides) > protocol.MaxDescribedSlideCount {
 		return response, codec.ErrMalformedRequest
 	}
-	err = s.term.ReadConfirmed(func() (err error) {
-		names := request.Slides
-		if request.NestedFrom != "" {
-			names, response.NestedFrom, err = s.listNestedSlides(request)
-		}
-		for index := 0; index < len(names) && err == nil; index++ {
-			err = s.addDescription(&response, &request.Filter, names[index])
+	err = s.term.ReadConfirmed(func() error {
+		var spanning []string
+		err := runInSlot(s.term, s.slot, func() (err error) {
+			spanning, err = s.describeLocalSlides(&response, request)
+			return err
+		})
+		for index := 0; index < len(spanning) && err == nil; index++ {
+			err = s.addDescription(&response, &request.Filter, spanning[index])
 		}
 		return err
 	})
 	return response, err
+}
+
+// describeLocalSlides returns the slides of request that it has left out, because they have a part in another shard.
+func (s Slides) describeLocalSlides(response *protocol.DescribeSlidesResponse, request *protocol.DescribeSlidesRequest) (spanning []string, err error) {
+	names := request.Slides
+	if request.NestedFrom != "" {
+		names, response.NestedFrom, err = s.listNestedSlides(request)
+	}
+	for index := 0; index < len(names) && err == nil; index++ {
+		if s.isLocal(tile.NewRoutingKey(request.Filter.Bucket, names[index])) {
+			err = s.addDescription(response, &request.Filter, names[index])
+		} else {
+			spanning = append(spanning, names[index])
+		}
+	}
+	return spanning, err
 }
 
 // addDescription adds the slide name to response, if it has a tile that filter selects.

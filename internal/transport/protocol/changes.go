@@ -128,6 +128,8 @@ type ReadChangesRequest struct {
 	Wait time.Duration `cbor:"4,keyasint,omitempty"`
 	// IsSynced makes all shards publish their changes, if the read reaches the end of the log.
 	IsSynced bool `cbor:"5,keyasint,omitempty"`
+	// IsSmallPage ends the page before the record with which it would exceed SmallPageSize. Earlier releases ignore it.
+	IsSmallPage bool `cbor:"6,keyasint,omitempty"`
 }
 
 // ReadChangesResponse is one page of the change log.
