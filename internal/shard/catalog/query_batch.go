@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 )
 
@@ -26,7 +26,7 @@ type queryBatch struct {
 
 // queryBatcher keeps one search of a term in flight to each catalog shard, so a slower catalog gets fewer queries.
 type queryBatcher struct {
-	scheduler sched.Scheduler
+	term      *leadership.Term
 	runSearch func(prefixSearch) (startedBy time.Duration, _ error)
 
 	mutex sync.Mutex
@@ -37,7 +37,7 @@ type queryBatcher struct {
 // findPrefixDelete returns the result of a search that starts after this call. All keys of search are in holder.
 func (b *queryBatcher) findPrefixDelete(holder clustermap.ShardID, search prefixSearch) (startedBy time.Duration, _ error) {
 	batch := b.addSearch(holder, search)
-	if err := batch.call.WaitForResult(b.scheduler); err != nil || batch.startedBy <= search.since || batch.putCount == 1 {
+	if err := batch.call.WaitForResult(b.term.Scheduler); err != nil || batch.startedBy <= search.since || batch.putCount == 1 {
 		return batch.startedBy, err
 	}
 	return b.runSearch(search) // The delete may concern only another put.
@@ -56,7 +56,7 @@ func (b *queryBatcher) addSearch(holder clustermap.ShardID, search prefixSearch)
 	}
 	batch.putCount++
 	if b.queues[holder] = queue; !isRunning {
-		b.scheduler.Go(func() { b.sendBatches(holder) })
+		b.term.Scheduler.Go(func() { b.sendBatches(holder) })
 	}
 	return batch
 }

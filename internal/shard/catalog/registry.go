@@ -62,7 +62,7 @@ func NewRegistry(term *leadership.Term, transport rpc.Transport) *Registry {
 		shrunkAt:   map[tile.RoutingKey]time.Duration{},
 		cursors:    map[clustermap.ShardID]deletionCursor{},
 	}
-	r.queries = queryBatcher{scheduler: term.Scheduler, runSearch: r.queryCatalog, queues: map[clustermap.ShardID][]*queryBatch{}}
+	r.queries = queryBatcher{term: term, runSearch: r.queryCatalog, queues: map[clustermap.ShardID][]*queryBatch{}}
 	return r
 }
 
