@@ -27,8 +27,9 @@ type RecoveryChange struct {
 	Revoked []clustermap.NodeIncarnation `json:"fenced,omitempty"`
 	// Admitted is the empty nodes that take the place of earlier incarnations without the control group.
 	Admitted []clustermap.NodeIncarnation `json:"admitted,omitempty"`
-	// RaisesLevel sets the feature level to clustermap.LatestLevel.
-	RaisesLevel bool `json:"raises_level,omitempty"`
+	// RaisesLevel sets the feature level to RaisedLevel. The command of version 3 omits that, and means level 3.
+	RaisesLevel bool             `json:"raises_level,omitempty"`
+	RaisedLevel clustermap.Level `json:"raised_level,omitempty"`
 }
 
 func (r *nodeRecord) replaceIncarnation(incarnation uint64) {
@@ -44,7 +45,7 @@ func (r *nodeRecord) replaceIncarnation(incarnation uint64) {
 func planRecovery(current *state, change *RecoveryChange) (*delta, error) {
 	changes := current.newDelta()
 	if change.RaisesLevel {
-		changes.setLevel(clustermap.LatestLevel)
+		changes.setLevel(max(change.RaisedLevel, clustermap.Level3, current.Settings.GetLevel()))
 	}
 	for _, record := range current.nodeRecords {
 		admittedIndex := slices.IndexFunc(change.Admitted, func(node clustermap.NodeIncarnation) bool { return node.Node == record.ID })

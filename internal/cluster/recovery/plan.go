@@ -107,6 +107,7 @@ type Plan struct {
 	// Unreported is the groups whose last recovery has not been reported, because it was interrupted.
 	Unreported  []clustermap.Shard `json:"unreported"`
 	RaisesLevel bool               `json:"raises_level"`
+	RaisedLevel clustermap.Level   `json:"raised_level,omitempty"`
 	// CreatedBuckets is the buckets that an execution has created, because they have tiles but the map lacked them.
 	CreatedBuckets []string `json:"created_buckets,omitempty"`
 	// Redirect, unless empty, replaces the plan. It is the address of a node that reaches one which the coordinator does not.
@@ -201,7 +202,10 @@ func (s *survey) buildPlan(isSelected func(clustermap.ShardID) bool) *Plan {
 		plan.Groups = append(plan.Groups, group)
 		plan.Unlisted = clustermap.UniteNodes(slices.Concat(plan.Unlisted, s.getUnlisted(record.ID)))
 		if group.Problem == "" {
-			plan.RaisesLevel = plan.RaisesLevel || isControl(group.Shard) && s.mayHaveLostFinalization()
+			if isControl(group.Shard) {
+				plan.RaisedLevel = s.findLostLevel()
+				plan.RaisesLevel = plan.RaisedLevel != 0
+			}
 			formerMembers = append(formerMembers, record.Nodes...)
 			for _, surviving := range group.Copies {
 				formerMembers = append(formerMembers, surviving.ListVoterNodes()...)
@@ -311,7 +315,8 @@ func (s *survey) buildChange(plan *Plan) (change control.RecoveryChange) {
 		record := clustermap.Shard{ID: group.Shard, Nodes: group.Members, Recovery: group.Recovery}
 		if group.Shard == clustermap.ControlShard {
 			record.BootstrapNodes, change.Admitted = s.listBootstrapNodes(group), s.listEmptyNodes()
-			change.RaisesLevel = s.mayHaveLostFinalization()
+			change.RaisedLevel = s.findLostLevel()
+			change.RaisesLevel = change.RaisedLevel != 0
 		}
 		change.Groups = append(change.Groups, record)
 	}

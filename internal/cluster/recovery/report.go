@@ -136,7 +136,7 @@ func formatPlan(plan *Plan) string {
 	}
 	if plan.RaisesLevel {
 		fmt.Fprintf(&text, "\nThe feature level rises to %d, because the upgrade may have been finalized. "+
-			"No node can be rolled back afterwards.\n", clustermap.LatestLevel)
+			"No node can be rolled back afterwards.\n", plan.RaisedLevel)
 	}
 	if len(plan.Unreported) > 0 {
 		fmt.Fprintf(&text, "\nGroups whose recovery was interrupted before its report: %d\n", len(plan.Unreported))

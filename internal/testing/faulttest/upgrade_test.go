@@ -3,6 +3,7 @@ package faulttest
 import (
 	"crypto/sha256"
 	"flag"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -17,7 +18,10 @@ import (
 	"stripeseal/internal/tools/localcluster"
 )
 
-var previousRelease = flag.String("previous-release", "", "directory with the stripeseal and faulttest binaries of the previous release")
+var (
+	previousRelease = flag.String("previous-release", "", "directory with the stripeseal and faulttest binaries of an earlier release")
+	previousLevel   = flag.Uint("previous-level", 0, "highest feature level of -previous-release")
+)
 
 func getPreviousExecutable(t *testing.T, name string) string {
 	if *previousRelease == "" {
@@ -110,8 +114,8 @@ func TestUpgradeIsFinalizedOnlyIfAllNodesConfirm(t *testing.T) {
 
 		u.rollBackNodes(u.listNodes(u.nextExecutable))
 		u.upgradeNodes(allNodes)
-		s.expectFinalizeOutput(true, "is now 3")
-		s.expectFinalizeOutput(true, "is already 3")
+		s.expectFinalizeOutput(true, fmt.Sprint("is now ", clustermap.LatestLevel))
+		s.expectFinalizeOutput(true, fmt.Sprint("is already ", clustermap.LatestLevel))
 	})
 }
 
@@ -126,7 +130,7 @@ func TestUpgradeLocksOutThePreviousRelease(t *testing.T) {
 		s.cluster.Options.Executable = u.previousExecutable
 		// The node may listen for a moment, so the result of its start is open.
 		_ = s.cluster.StartNode(0)
-		s.waitForLog(0, "feature level is not supported: level 3 is required")
+		s.waitForLog(0, fmt.Sprintf("feature level is not supported: level %d is required", clustermap.LatestLevel))
 		s.killNodes([]int{0})
 		laterHashes := s.hashStoredFiles(0)
 		for path, hash := range hashes {
@@ -155,8 +159,8 @@ func TestUpgradeOfAClusterWithMixedBootstrapNodes(t *testing.T) {
 	}
 	runScenario(t, func(options *localcluster.Options) { options.Executable = launcher }, func(s *scenario) {
 		s.putKeys([]string{"slide/before"})
-		if level := s.getStatus(t.Context()).FeatureLevel; level != clustermap.Level2 {
-			t.Fatalf("feature_level is %d, expected 2", level)
+		if level := s.getStatus(t.Context()).FeatureLevel; level != clustermap.Level(*previousLevel) {
+			t.Fatalf("feature_level is %d, expected %d", level, *previousLevel)
 		}
 		u := newUpgrader(s.injector, next)
 		u.upgradeNodes([]int{0})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/node"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/rpc"
@@ -105,6 +106,29 @@ func TestRecoveryRepeatsALostFinalization(t *testing.T) {
 		}
 		s.verifyAfterUndo(stagedBytes)
 		s.requireLevel(clustermap.LatestLevel)
+	})
+}
+
+// A node of version 3 rules out level 4, but not the finalization of level 3.
+func TestRecoveryRepeatsALostFinalizationOfThePreviousRelease(t *testing.T) {
+	var edit probeEdit
+	isFailing, options := false, edit.buildOptions()
+	options.Configure = func(config *node.Config) {
+		config.Transport = probeEditor{partRejector{config.Transport, &isFailing}, &edit}
+	}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		isFailing = true
+		s.Require(getError(s.Administer(control.AdminRequest{Action: control.FinalizeUpgrade, Level: clustermap.Level3})))
+		edit = probeEdit{s.Machines[3].Address, fmt.Sprint(`"max_level":`, clustermap.LatestLevel), `"max_level":3`}
+		loseSSDs(s.Machines)
+		isFailing = false
+		command := s.newCommand(&strings.Builder{})
+		command.Transport = probeEditor{s.Network.Attach(s.Main, "operator:1", ""), &edit}
+		command.NodeSecrets = []string{simcluster.NodeSecret}
+		s.Require(command.Recover(background, true))
+		s.verifyAfterUndo(stagedBytes)
+		s.requireLevel(clustermap.Level3)
 	})
 }
 

@@ -10,12 +10,12 @@ import (
 	"stripeseal/internal/testing/simcluster"
 )
 
-// upgradeSeedPeriod makes every third seed start at feature level 2.
+// upgradeSeedPeriod makes every third seed start at feature level 2 or 3.
 const upgradeSeedPeriod = 3
 
 func getInitialLevel(seed uint64) clustermap.Level {
 	if seed%upgradeSeedPeriod == 0 {
-		return clustermap.Level2
+		return clustermap.Level2 + clustermap.Level(seed/upgradeSeedPeriod/2%2)
 	}
 	return clustermap.LatestLevel
 }
