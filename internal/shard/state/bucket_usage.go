@@ -19,6 +19,9 @@ import (
 
 const (
 	countSliceSize = 1024
+	// The last byte of the header, if the counters of pieces have records. Version 3 could store too low a usage.
+	usageOfVersion3 = 1
+	usageOfLevel4   = 2
 )
 
 // BucketUsage is the objects of one bucket in one shard. A large object counts in the shard of its key.
@@ -163,8 +166,10 @@ func (c *applyContext) storeBucketUsage() {
 	usage.changed = usage.changed[:0]
 	// The cursor is a tile's key, which a purge must erase. So a restart repeats an incomplete count.
 	c.buffer = c.totals.appendUsageStamp(wire.AppendBool(append(c.buffer[:0], codec.RecordVersion1), usage.isComplete))
-	if usage.storesPieces {
-		c.buffer = wire.AppendBool(c.buffer, true)
+	if c.hasLevel4 {
+		c.buffer = append(c.buffer, usageOfLevel4)
+	} else if usage.storesPieces {
+		c.buffer = append(c.buffer, usageOfVersion3)
 	}
 	c.batch.Set(headerKey, c.buffer)
 }
@@ -181,7 +186,7 @@ func (m *Machine) loadBucketUsage() error {
 	if err != nil {
 		return err
 	}
-	hasRecord := false
+	hasRecord, mayBeTooLow := false, false
 	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
 		hasRecord = true
 		name := string(iterator.Key()[codec.RecordKeyPrefixLength:])
@@ -190,6 +195,7 @@ func (m *Machine) loadBucketUsage() error {
 				wasComplete := reader.Bool()
 				rest, isCurrent := bytes.CutPrefix(reader.Rest(), m.totals.appendUsageStamp(nil))
 				m.usage.isComplete, m.usage.storesPieces = wasComplete && isCurrent, len(rest) > 0
+				mayBeTooLow = bytes.Equal(rest, []byte{usageOfVersion3})
 				return
 			}
 			stored := BucketUsage{TileCount: int64(reader.Uvarint()), Bytes: int64(reader.Uvarint()), StagedBytes: int64(reader.Uvarint())}
@@ -200,7 +206,7 @@ func (m *Machine) loadBucketUsage() error {
 			m.usage.countObjects(name, stored.TileCount)
 		})
 	}
-	if !m.usage.isComplete || !m.usage.storesPieces && m.mayHaveLargeObjects() {
+	if !m.usage.isComplete || !m.usage.storesPieces && m.mayHaveLargeObjects() || mayBeTooLow && m.usage.sumBytes() != m.totals.LiveBytes {
 		m.usage = usageTable{buckets: map[string]*bucketCounter{}, isComplete: m.totals.TileCount == 0, hasStaleRecords: hasRecord}
 	}
 	return errors.Join(err, iterator.Close())
@@ -208,11 +214,15 @@ func (m *Machine) loadBucketUsage() error {
 
 // mayHaveLargeObjects reports whether the totals differ from the buckets' usage, as they do with a piece or a manifest.
 func (m *Machine) mayHaveLargeObjects() bool {
-	var objectBytes int64
-	for _, counter := range m.usage.buckets {
-		objectBytes += counter.Bytes
+	return m.usage.objectCount != m.totals.TileCount || m.usage.sumBytes() != m.totals.LiveBytes
+}
+
+// sumBytes returns the size of the live and retained tiles, without the records of uploads.
+func (t *usageTable) sumBytes() (total int64) {
+	for _, counter := range t.buckets {
+		total += counter.Bytes + counter.RetainedBytes
 	}
-	return m.usage.objectCount != m.totals.TileCount || objectBytes != m.totals.LiveBytes
+	return total
 }
 
 // CountUsage counts the next slice of the index, and reports whether the usage is complete. It may be

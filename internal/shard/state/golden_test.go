@@ -49,7 +49,7 @@ func TestGoldenCommands(t *testing.T) {
 func TestCommandOfALaterLevelIsRefused(t *testing.T) {
 	known := (&MapVersionOperation{Version: 7}).Append([]byte{0})
 	for name, encoded := range map[string][]byte{
-		"version": AppendCommandHeader(nil, level3CommandVersion+1, protocol.Fence{}),
+		"version": AppendCommandHeader(nil, level4CommandVersion+1, protocol.Fence{}),
 		"kind":    AppendOperation(AppendCommandHeader(nil, framedCommandVersion, protocol.Fence{}), []byte{0, 0xff}),
 		"field":   AppendOperation(AppendCommandHeader(nil, framedCommandVersion, protocol.Fence{}), append(known, 1)),
 	} {

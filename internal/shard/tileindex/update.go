@@ -90,7 +90,8 @@ func (u *Update) loadRecord(index *Reader, keys tile.Range, findStaged StagedSou
 		return Record{Key: key, IsInserted: true}
 	}
 	for _, request := range requests {
-		if request.source != nil {
+		// StagedEntries has only live tiles. The tile at the source of a version may have become one during this update.
+		if request.source != nil && !key.IsVersion() {
 			if entry, isFound := findStaged(request.source.PayloadIndex).findEntry(request.source.Offset); isFound {
 				return Record{Key: key, Exists: true, Entry: entry}
 			}
