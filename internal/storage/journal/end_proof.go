@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -10,8 +9,9 @@ import (
 )
 
 // Open must not take damage to the last frames for a write whose sync never returned. The proof of such a write is a
-// sector that still has the stamp of another generation. Only in the first use of a file, a hole is a proof too.
-// Where that proof may be unavailable, the manifest confirms the frame instead. See journal/decisions/sector-stamps.md.
+// sector that still has the stamp of another generation. Where that proof may be unavailable, as in the first use of a
+// file, the manifest confirms the frame instead. Version 3 did not confirm frames there: they have the ID of their file, and
+// a hole is their proof. See journal/decisions/sector-stamps.md.
 
 // These values of frameHeader.fileID identify no file.
 const (
@@ -26,29 +26,13 @@ func (e *extent) chooseFileID(frameSize int64) uint32 {
 	if e.isStamped && e.getMinFileSize(e.writeOffset+frameSize) <= e.stampedSize {
 		return overwriteFileID
 	}
-	return e.fileID
+	return noFileID
 }
 
 // getFileID identifies the file itself, because a copy need not have the same holes.
 func getFileID(file device.File) (uint32, error) {
 	identity, err := device.GetFileIdentity(file)
 	return max(wire.Checksum([]byte(identity)), overwriteFileID+1), err
-}
-
-// probeHoles returns the ID of a new file, or noFileID if its file system does not show each unwritten block as a hole.
-func probeHoles(file device.File, journalID uint64) (uint32, error) {
-	if err := writeBlankBlock(file, journalID, 0); err != nil {
-		return noFileID, err
-	}
-	if err := file.Sync(); err != nil {
-		return noFileID, err
-	}
-	written, writtenErr := device.FindWrittenData(file, 0)
-	next, nextErr := device.FindWrittenData(file, device.BlockSize)
-	if err := errors.Join(writtenErr, nextErr); err != nil || written != 0 || next != file.Size() {
-		return noFileID, err
-	}
-	return getFileID(file)
 }
 
 // blockState describes one block of a stamped file.

@@ -57,6 +57,12 @@ func TestDamageToTheLastStampedFrameNeverLosesItSilently(t *testing.T) {
 			h.disk.CorruptBytes(last.Extent, last.Offset, last.Size)
 			h.disk = h.disk.CopyFiles()
 		},
+		"hole for the frame": func(h *harness, last FrameInfo) { h.punchHole(last.Extent, last.Offset, last.Size) },
+		"hole for the end":   func(h *harness, last FrameInfo) { h.punchHole(last.Extent, last.Offset, testExtentSize-last.Offset) },
+		"zeroed frame in a copy": func(h *harness, last FrameInfo) {
+			h.writeZeros(last.Extent, last.Offset, last.Size)
+			h.disk = h.disk.CopyFiles()
+		},
 		"removed file": func(h *harness, last FrameInfo) { h.requireNoError(h.disk.Attach(h.main).Remove(last.Extent)) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -175,14 +181,9 @@ func TestRepeatedlyTornStampedFrameIsNoCorruption(t *testing.T) {
 	}
 }
 
-func TestStampedFrameNeedsOneWrite(t *testing.T) {
-	t.Run("new extent", func(t *testing.T) { checkSingleWrite(t, 1) })
-	t.Run("recycled extent", func(t *testing.T) { checkSingleWrite(t, 60) })
-}
-
-func checkSingleWrite(t *testing.T, earlierCount uint64) {
+func TestStampedFrameInARecycledExtentNeedsOneWrite(t *testing.T) {
 	runSimulation(t, 1, func(h *harness) {
-		h.commitStampedRecords(earlierCount, 1)
+		h.commitStampedRecords(60, 1)
 		h.sleep(idleTime / 10)
 		before := h.disk.GetCounters().Written[device.CauseJournal]
 		commitRecord(h.main, h.Journal, Record{Log: makeLog(2), NeedsConfirmation: true})

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -30,8 +29,6 @@ type extent struct {
 	size       int64
 	generation uint32
 	isMove     bool
-	// fileID is noFileID unless this is the first use of the file, and each block is stamped or a hole.
-	fileID uint32
 	// stampedSize is the size of the leading blocks of the file that have durable stamps. It is below writeOffset
 	// if Open has found a torn move or damage.
 	stampedSize int64
@@ -100,14 +97,9 @@ func (j *extentJournal) chooseLayout() layout {
 	return layout{isStamped: j.isStamping.Load()}
 }
 
-// createFile sets the file and the fileID of an extent that is not listed yet.
+// createFile sets the file of an extent that is not listed yet.
 func (j *extentJournal) createFile(e *extent) (err error) {
-	if e.file, err = j.config.Disk.Create(e.name, e.size); err != nil || !e.isStamped {
-		return err
-	}
-	if e.fileID, err = probeHoles(e.file, j.journalID); errors.Is(err, device.ErrNoSpace) {
-		return nil
-	}
+	e.file, err = j.config.Disk.Create(e.name, e.size)
 	return err
 }
 
@@ -205,9 +197,6 @@ func (j *extentJournal) selectExtent(frame *frameBuilder) *extent {
 	}
 	recycled := j.extents[recycledIndex]
 	selected.name, selected.file, selected.hasGarbage = recycled.name, recycled.file, !recycled.isSpare
-	if recycled.isSpare {
-		selected.fileID = recycled.fileID
-	}
 	selected.stampedSize = recycled.stampedSize
 	j.extents[recycledIndex], *open = selected, selected
 	j.updateExtents()

@@ -174,9 +174,6 @@ func (e *scannedExtent) scanFile(disk device.Disk, journalID uint64) (err error)
 	if e.frames = e.scanFrames(content, journalID); len(e.frames) > 0 {
 		last := e.frames[len(e.frames)-1]
 		e.generation, e.isMove, e.writeOffset = last.generation, last.isMove, last.offset+last.getSize()
-		if e.frames[0].fileID == e.actualFileID && !slices.ContainsFunc(e.blocks, blockState.isDamaged) {
-			e.fileID = e.actualFileID
-		}
 	}
 	if isNewer || slices.ContainsFunc(e.frames, func(frame *scannedFrame) bool { return frame.isUndecodable }) {
 		return fmt.Errorf("%w: %s has a frame of an unknown format", device.ErrNewerFormat, e.name)

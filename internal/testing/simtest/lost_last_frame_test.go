@@ -69,3 +69,25 @@ func checkHolesAfterPowerFailure(c *simcluster.Cluster, stoppedCount int) {
 		c.Fatalf("Get returned %d bytes and error %v, expected the acknowledged tile", len(content), err)
 	}
 }
+
+// Three silent holes would leave no holder of the put. Each node must notice its own.
+func TestHolesInAllNewJournalFilesNeverGiveNotFound(t *testing.T) {
+	t.Parallel()
+	simcluster.Run(t, simcluster.Options{NodeCount: 5}, func(c *simcluster.Cluster) {
+		tileClient := c.Initialize()
+		c.Sleep(5 * time.Second)
+		last := client.Tile{Key: "slide/last", Data: bytes.Repeat([]byte("<last>"), 600)}
+		c.Require(getError(tileClient.Put(background, simcluster.Bucket, last)))
+		for _, machine := range c.Machines {
+			machine.Kill()
+		}
+		for _, machine := range c.Machines {
+			punchJournalEnd(c, machine, last.Key)
+		}
+		startIfStopped(c.Machines...)
+		c.Sleep(10 * time.Second)
+		if _, _, err := tileClient.Get(background, simcluster.Bucket, last.Key); !errors.Is(err, client.ErrUnavailable) {
+			c.Fatalf("Get returned error %v, expected ErrUnavailable", err)
+		}
+	})
+}
