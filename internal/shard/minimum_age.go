@@ -45,11 +45,8 @@ func (w *tileWriter) protectYoungTiles(request *protocol.WriteRequest, holds *cl
 	if cutoff == 0 {
 		return err
 	}
-	now, _ := w.term.Clock.Read()
 	check := &protocol.RetentionCheck{Cutoff: cutoff}
-	// After clocks were set back, Timestamp is the verified time, which a shutdown also sets back. Their distance
-	// shortens the grace time, so that it is open only by both.
-	graceTime := int64((holds.GetPolicy(request.Bucket).MetadataGraceTime - max(now.Timestamp.Sub(now.ClusterTime), 0)) / time.Millisecond)
+	graceTime := holds.GetPolicy(request.Bucket).MetadataGraceTime
 	for index := range request.Mutations {
 		mutation := &request.Mutations[index]
 		// An imported time would shorten the tile's retention.
@@ -59,10 +56,25 @@ func (w *tileWriter) protectYoungTiles(request *protocol.WriteRequest, holds *cl
 		}
 		mutation.Protection, mutation.Retention = protocol.ProtectionRetention, check
 		if graceTime > 0 && mutation.Kind != protocol.MutationDelete && tile.IsZarrMetadata(mutation.Key) {
-			mutation.Retention = &protocol.RetentionCheck{Cutoff: cutoff, GraceTime: graceTime, CheckedAt: now.Timestamp.UnixMilli()}
+			mutation.Retention = w.newGraceCheck(cutoff, graceTime)
 		}
 	}
 	return nil
+}
+
+// newGraceCheck returns the check of a key that has graceTime.
+func (w *tileWriter) newGraceCheck(cutoff int64, graceTime time.Duration) *protocol.RetentionCheck {
+	now, _ := w.term.Clock.Read()
+	check := &protocol.RetentionCheck{Cutoff: cutoff, CheckedAt: now.Timestamp.UnixMilli()}
+	if w.term.Maps.GetMap().HasLevel(clustermap.Level4) {
+		check.EpochTime = w.term.Clock.GetReport().GetEpochTime()
+	} else {
+		// After clocks were set back, Timestamp is the verified time, which a shutdown also sets back. Their distance
+		// shortens the grace time, so that it is open only by both.
+		graceTime -= max(now.Timestamp.Sub(now.ClusterTime), 0)
+	}
+	check.GraceTime = max(graceTime, 0).Milliseconds()
+	return check
 }
 
 // repairsLostTile reports whether mutation puts back the content of a lost tile, on the condition that it has the same MD5.

@@ -8,8 +8,8 @@ import (
 	"strings"
 )
 
-// FirstWriteName is the metadata in which a key of Zarr's metadata keeps the time of its first write, once it has been
-// overwritten under a retention. Clients hide it, and no HTTP header can have this name.
+// FirstWriteName is the metadata in which a key of Zarr's metadata keeps the time of its first write under a
+// retention. Below feature level 4 only an overwrite adds it. Clients hide it, and no HTTP header can have this name.
 const FirstWriteName = "stripeseal:first-write"
 
 const (

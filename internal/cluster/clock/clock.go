@@ -189,12 +189,15 @@ func (c *Clock) runRounds() {
 }
 
 func (c *Clock) publishEstimate(next *estimate, peers []verifiedSample) {
-	stored := newVerifiedOffset(c.config.Maps.GetMap().VerifiedTime, c.config.Scheduler.Now())
+	clusterMap := c.config.Maps.GetMap()
+	stored := newVerifiedOffset(clusterMap.VerifiedTime, c.config.Scheduler.Now())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	own := c.verified.Load().removeSlew(c.config.Scheduler)
 	if own != nil || len(peers) > 0 || stored == nil {
 		own = mergeVerifiedTimes(own, peers, next.bounds)
+	} else if clusterMap.HasLevel(clustermap.Level4) {
+		stored.epoch++ // An unknown time has passed since it was stored.
 	}
 	c.storeVerified(chooseLater(own, stored))
 	c.current.Store(next)

@@ -9,7 +9,7 @@ import (
 
 // The verified time starts as the cluster time, and then advances only by monotonic clocks, so no step of any wall
 // clock moves it. Each node keeps it in memory, and compares it with those of its peers in every round. The map has a
-// recent value for a cold start. Only an operator's confirmation sets it, which begins a new epoch.
+// recent value for a cold start. Only an operator's confirmation sets it. That begins a new epoch, and so does a cold start.
 
 // maxInitialWidth is the widest bounds of the cluster time from which the first verified time is taken.
 const maxInitialWidth = time.Minute

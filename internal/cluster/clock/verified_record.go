@@ -25,6 +25,8 @@ func (c *Clock) PlanSave(stored clustermap.VerifiedTime) (next clustermap.Verifi
 	switch {
 	case now.VerifiedTime.IsZero() || now.Epoch < stored.Epoch:
 		return stored, false
+	case now.Epoch == stored.Epoch+1:
+		return buildRecord(stored, now.Epoch, now.VerifiedTime, 0), true // A cold start skips no time.
 	case now.Epoch > stored.Epoch && !stored.Time.IsZero():
 		// A forced recovery has lost the record of a confirmation.
 		return buildRecord(stored, now.Epoch, now.VerifiedTime, now.VerifiedTime.Sub(stored.Time)), true

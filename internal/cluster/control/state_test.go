@@ -58,7 +58,7 @@ func TestDeltaFromAnyVersionGivesTheSameState(t *testing.T) {
 	}
 	foreign, newer := *expected.getDelta(1), *expected.getDelta(1)
 	foreign.ClusterID, newer.Format = "other", clustermap.LatestLevel+1
-	for message, changes := range map[string]*delta{"cluster other": &foreign, "level 4 is required": &newer} {
+	for message, changes := range map[string]*delta{"cluster other": &foreign, "level 5 is required": &newer} {
 		if _, err := history[0].apply(changes); err == nil || !strings.Contains(err.Error(), message) {
 			t.Errorf("error is %v, expected %q", err, message)
 		}

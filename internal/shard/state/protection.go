@@ -33,16 +33,25 @@ func isInGraceTime(mutation *protocol.Mutation, target *tileindex.Record) bool {
 	_, firstWriteAt := current.SplitFirstWrite()
 	size := len(tile.ReplaceAttributes(current.Attributes, mutation.Info.Attributes)) + tile.FirstWriteSize
 	// Clocks that were ahead have dated a first write in the future.
-	return max(check.CheckedAt-firstWriteAt, firstWriteAt-check.CheckedAt) < check.GraceTime && size <= tile.MaxAttributesSize
+	isRecent := func(date, now int64) bool { return max(now-date, date-now) < check.GraceTime }
+	if check.EpochTime != 0 {
+		// The second condition defeats a first write that its sender has forged before the retention was set.
+		return isRecent(firstWriteAt, check.EpochTime) && isRecent(current.ModifiedAt, check.CheckedAt) && size <= tile.MaxAttributesSize
+	}
+	return isRecent(firstWriteAt, check.CheckedAt) && size <= tile.MaxAttributesSize
 }
 
-// getNewAttributes returns the attributes of mutation. An overwrite in the grace time keeps the time of the first write.
+// getNewAttributes returns the attributes of mutation, with the time of the first write if its key has a grace time.
 func getNewAttributes(mutation *protocol.Mutation, target *tileindex.Record) []byte {
-	if !isInGraceTime(mutation, target) {
-		return mutation.Info.Attributes
+	attributes, check := mutation.Info.Attributes, mutation.Retention
+	if isInGraceTime(mutation, target) {
+		_, firstWriteAt := target.Entry.Info.SplitFirstWrite()
+		return tile.AppendFirstWrite(attributes, firstWriteAt)
 	}
-	_, firstWriteAt := target.Entry.Info.SplitFirstWrite()
-	return tile.AppendFirstWrite(mutation.Info.Attributes, firstWriteAt)
+	if check != nil && check.EpochTime != 0 && mutation.Kind == protocol.MutationPut && len(attributes)+tile.FirstWriteSize <= tile.MaxAttributesSize {
+		return tile.AppendFirstWrite(attributes, check.EpochTime)
+	}
+	return attributes
 }
 
 // GetDenial returns the outcome of a mutation that protection forbids.

@@ -106,6 +106,36 @@ func TestClocksThatAreSetBackReopenNoGraceTime(t *testing.T) {
 	})
 }
 
+// Whatever happens to the clocks and the nodes, an ended grace time stays closed, and a new key gets one.
+func TestNoShutdownOrClockStepReopensAGraceTime(t *testing.T) {
+	const graceTime = 30 * time.Second
+	settings := client.BucketSettings{Retention: new(day), MetadataGraceTime: new(graceTime), IsLocked: true}
+	runWithRetention(t, settings, func(r *trial, _ *client.Client, putKey func(string) error) {
+		var offset time.Duration
+		for round := range 8 {
+			key, writtenAt := fmt.Sprintf("slide-%d.zarr/zarr.json", round), r.World.Now()
+			r.Require(putKey(key))
+			restarted := choose(r.random, r.Machines...)
+			restarted.Kill()
+			restarted.Start()
+			r.WaitUntilHealthy()
+			r.Require(putKey(key))
+			r.Sleep(graceTime + r.drawDuration(graceTime))
+			offset -= r.World.Now() - writtenAt
+			if round%4 == 3 {
+				setClockOffsets(r.Machines, offset)
+				r.Sleep(6 * time.Second)
+			} else {
+				r.restartWithClockOffset(offset)
+			}
+			requireErrors(r.Cluster, client.ErrRetention, map[string]error{"overwrite of " + key: putKey(key)})
+			// The verified time is behind the clocks in the next round.
+			offset += 10 * time.Minute
+			r.restartWithClockOffset(offset)
+		}
+	})
+}
+
 func TestLockedRetentionCannotBeBypassed(t *testing.T) {
 	runWithRetention(t, client.BucketSettings{Retention: new(day), IsLocked: true}, func(r *trial, owner *client.Client, putKey func(string) error) {
 		requireErrors(r.Cluster, client.ErrDenied, map[string]error{"shortening": r.setRetention(heldBucket, time.Hour), "DeleteBucket": owner.DeleteBucket(background, heldBucket)})

@@ -15,9 +15,19 @@ type RetentionCheck struct {
 	Cutoff int64
 	// GraceTime, unless 0, permits an overwrite if the key was first written less than that from CheckedAt.
 	GraceTime, CheckedAt int64
+	// EpochTime, unless 0, is clock.Report.GetEpochTime. It then dates the first write, and CheckedAt only the last one.
+	// It needs feature level 4.
+	EpochTime int64
 }
 
+// epochTimeFlag in the encoded GraceTime announces EpochTime.
+const epochTimeFlag = 1 << 48
+
 func (c *RetentionCheck) append(buffer []byte) []byte {
+	if c.GraceTime != 0 && c.EpochTime != 0 {
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, c.Cutoff), c.GraceTime|epochTimeFlag)
+		return wire.AppendUvarint(wire.AppendUvarint(buffer, c.CheckedAt), c.EpochTime)
+	}
 	if buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, c.Cutoff), c.GraceTime); c.GraceTime != 0 {
 		buffer = wire.AppendUvarint(buffer, c.CheckedAt)
 	}
@@ -28,6 +38,9 @@ func readRetentionCheck(reader *wire.Reader) *RetentionCheck {
 	check := &RetentionCheck{Cutoff: int64(reader.Uvarint()), GraceTime: int64(reader.Uvarint())}
 	if check.GraceTime != 0 {
 		check.CheckedAt = int64(reader.Uvarint())
+	}
+	if check.GraceTime&epochTimeFlag != 0 {
+		check.GraceTime, check.EpochTime = check.GraceTime&^epochTimeFlag, int64(reader.Uvarint())
 	}
 	return check
 }
