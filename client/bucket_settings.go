@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -13,6 +14,9 @@ var ErrQuotaExceeded = errors.New("the bucket has reached its quota")
 
 // ErrRetention accompanies the ErrDenied of a delete or an overwrite of a tile that is younger than its bucket's retention.
 var ErrRetention = errors.New("forbidden by the retention")
+
+// ErrShorterPeriod accompanies the ErrDenied of settings that have OnlyExtends, and would shorten a period.
+var ErrShorterPeriod = errors.New("the change would shorten a period")
 
 // Quota limits the bytes and the tiles of a bucket. A field of 0 is no limit.
 type Quota = clustermap.Quota
@@ -29,6 +33,13 @@ func (c *Client) SetBucketSettings(ctx context.Context, name string, settings Bu
 	request := protocol.BucketRequest{Action: protocol.BucketSetSettings, Name: name, Settings: settings}
 	if !settings.HasPolicy() {
 		return c.changeBucket(ctx, request)
+	}
+	// A control leader of version 3 ignores the conditions.
+	if (settings.OnlyExtends || settings.RequiresUnlocked) && !c.maps.GetMap().HasLevel(clustermap.Level4) {
+		bucket, err := c.GetBucket(ctx, name)
+		if err := cmp.Or(err, convertError(settings.CheckConditions(bucket.Policy))); err != nil {
+			return err
+		}
 	}
 	changed, err := c.commitBucketChange(ctx, request)
 	if err != nil {

@@ -31,7 +31,7 @@ func (d denial) Error() string { return ErrDenied.Error() + ": " + string(d) }
 func (d denial) Is(target error) bool {
 	return target == ErrDenied || target == ErrLegalHold && protocol.IsLegalHoldMessage(string(d)) ||
 		target == ErrCreateOnly && d == protocol.CreateOnlyMessage || target == ErrQuotaExceeded && protocol.IsQuotaMessage(string(d)) ||
-		target == ErrRetention && protocol.IsRetentionMessage(string(d))
+		target == ErrRetention && protocol.IsRetentionMessage(string(d)) || target == ErrShorterPeriod && protocol.IsShorterPeriodMessage(string(d))
 }
 
 // SetLegalHolds sets holds on bucket. Each needs a Name and a Reason, and an existing one is kept. Once it

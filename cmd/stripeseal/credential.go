@@ -29,8 +29,8 @@ func formatKeys(accessKey, secretKey string) string {
 type credentialCreateCommand struct {
 	connectionFlags
 	Verbs     []clustermap.Verb `required:"" placeholder:"VERB" help:"Allowed operations: read, list, write, create (write without overwriting), delete, import (keep modification times), admin, monitor, audit, backup (read settings and holds), secrets (copy credentials to a second site)."`
-	Bucket    string            `help:"Limit the credential to one bucket."`
-	Prefix    string            `help:"Limit the credential to some keys. NAME/ is that directory. NAME adds the key NAME, NAME.dzi and NAME_files/, but no longer name."`
+	Bucket    *string           `help:"Limit the credential to one bucket."`
+	Prefix    *string           `help:"Limit the credential to some keys. NAME/ is that directory. NAME adds the key NAME, NAME.dzi and NAME_files/, but no longer name."`
 	ReadClass string            `enum:"auto,interactive,bulk" default:"auto" help:"Priority of the credential's reads at the disks: ${enum}. With auto, viewports go first."`
 	ReadRate  int64             `placeholder:"TILES" help:"Limit the tiles that the credential reads per second, in the whole cluster."`
 
@@ -58,9 +58,23 @@ func (c *credentialCreateCommand) setValidity(credential *clustermap.Credential,
 	return err
 }
 
+// setLimit refuses an empty value, which an unset shell variable gives, and which would limit nothing.
+func setLimit(limit *string, flag string, value *string) error {
+	if value == nil {
+		return nil
+	}
+	if *limit = *value; *value == "" {
+		return fmt.Errorf("%s is empty; leave it out for a credential without that limit", flag)
+	}
+	return nil
+}
+
 func (c *credentialCreateCommand) Run(ctx context.Context) error {
 	accessKey, secretKey := control.GenerateKeys()
-	credential := clustermap.Credential{SecretKey: secretKey, Verbs: c.Verbs, Bucket: c.Bucket, Prefix: c.Prefix, ReadRate: c.ReadRate}
+	credential := clustermap.Credential{SecretKey: secretKey, Verbs: c.Verbs, ReadRate: c.ReadRate}
+	if err := cmp.Or(setLimit(&credential.Bucket, "--bucket", c.Bucket), setLimit(&credential.Prefix, "--prefix", c.Prefix)); err != nil {
+		return err
+	}
 	if c.ReadClass != "auto" {
 		credential.ReadClass = clustermap.ReadClass(c.ReadClass)
 	}

@@ -18,6 +18,9 @@ const (
 
 // changePolicy returns current with settings applied, and with its Version unchanged.
 func changePolicy(current clustermap.DeletionPolicy, settings protocol.BucketSettings) (clustermap.DeletionPolicy, error) {
+	if err := settings.CheckConditions(current); err != nil {
+		return current, err
+	}
 	next := current
 	for _, field := range []struct {
 		name              string

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"time"
 
@@ -77,21 +78,29 @@ func (r *request) putObjectLock() error {
 	if err != nil {
 		return err
 	}
-	switch bucket, err := r.server.store.GetBucket(r.connection.ctx, r.bucket); {
-	case err != nil:
-		return err
-	case bucket.Policy.IsLocked && (!isLocked || retention < bucket.Policy.Retention):
-		return newError(http.StatusForbidden, "AccessDenied",
-			"the bucket is locked, so the mode must be %s, with a retention of at least %v", complianceMode, bucket.Policy.Retention)
-	case retention == 0:
-		return newNotImplemented("an object lock without a default retention")
-	case retention < bucket.Policy.Retention:
-		// In S3 the existing objects would keep their retention.
-		return newNotImplemented("a shorter retention for new objects only (`stripeseal bucket set` shortens it for all)")
+	if retention == 0 {
+		return r.refuseEmptyObjectLock()
 	}
 	settings := client.BucketSettings{Retention: &retention, IsLocked: isLocked}
 	r.audit.arguments = settings
-	return r.server.store.SetBucketSettings(r.connection.ctx, r.bucket, settings)
+	settings.OnlyExtends, settings.RequiresUnlocked = true, !isLocked
+	err = r.server.store.SetBucketSettings(r.connection.ctx, r.bucket, settings)
+	if errors.Is(err, client.ErrShorterPeriod) {
+		// In S3 the existing objects would keep their retention.
+		return newNotImplemented("a shorter retention for new objects only (`stripeseal bucket set` shortens it for all)")
+	}
+	return err
+}
+
+func (r *request) refuseEmptyObjectLock() error {
+	switch bucket, err := r.server.store.GetBucket(r.connection.ctx, r.bucket); {
+	case err != nil:
+		return err
+	case bucket.Policy.IsLocked:
+		return newError(http.StatusForbidden, "AccessDenied",
+			"the bucket is locked, so the mode must be %s, with a retention of at least %v", complianceMode, bucket.Policy.Retention)
+	}
+	return newNotImplemented("an object lock without a default retention")
 }
 
 // getObjectLock serves GetObjectLockConfiguration.

@@ -136,6 +136,27 @@ func TestNoShutdownOrClockStepReopensAGraceTime(t *testing.T) {
 	})
 }
 
+func TestConcurrentExtensionsKeepTheLongestRetention(t *testing.T) {
+	runWithRetention(t, client.BucketSettings{Retention: new(day)}, func(r *trial, owner *client.Client, _ func(string) error) {
+		for round := range time.Duration(20) {
+			longest := (10*round + 9) * day
+			extendTo := func(retention time.Duration) func() {
+				return func() {
+					r.Sleep(r.drawDuration(2 * time.Millisecond))
+					err := owner.SetBucketSettings(background, heldBucket, client.BucketSettings{Retention: &retention, OnlyExtends: true})
+					if err != nil && (retention == longest || !errors.Is(err, client.ErrShorterPeriod)) {
+						r.Fatalf("the extension to %v returned %v", retention, err)
+					}
+				}
+			}
+			r.runParallel(extendTo(longest), extendTo(longest-day), extendTo(longest-2*day))
+			if bucket, err := owner.GetBucket(background, heldBucket); err != nil || bucket.Policy.Retention != longest {
+				r.Fatalf("the retention is %v with error %v, expected %v", bucket.Policy.Retention, err, longest)
+			}
+		}
+	})
+}
+
 func TestLockedRetentionCannotBeBypassed(t *testing.T) {
 	runWithRetention(t, client.BucketSettings{Retention: new(day), IsLocked: true}, func(r *trial, owner *client.Client, putKey func(string) error) {
 		requireErrors(r.Cluster, client.ErrDenied, map[string]error{"shortening": r.setRetention(heldBucket, time.Hour), "DeleteBucket": owner.DeleteBucket(background, heldBucket)})

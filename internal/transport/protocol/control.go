@@ -52,6 +52,10 @@ type BucketSettings struct {
 	MetadataGraceTime *time.Duration `json:"metadata_grace_time,omitempty"`
 	// IsLocked locks the policy that results from the change, permanently.
 	IsLocked bool `json:"is_locked,omitempty"`
+	// OnlyExtends refuses the change if it would shorten the retention or the undelete period.
+	OnlyExtends bool `json:"only_extends,omitempty"`
+	// RequiresUnlocked refuses the change if the policy is locked.
+	RequiresUnlocked bool `json:"requires_unlocked,omitempty"`
 }
 
 // HasPolicy reports whether the settings name a field of the deletion policy.

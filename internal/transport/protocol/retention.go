@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 )
 
 // RetentionCheck is what the leader adds to a Mutation with ProtectionRetention, so that every replica comes to the
@@ -62,4 +63,25 @@ func IsRetentionMessage(message string) bool {
 // NewLockError returns the StatusDenied of a request that would weaken a locked setting.
 func NewLockError(format string, arguments ...any) *Error {
 	return NewError(StatusDenied, "forbidden by a lock: %s", fmt.Sprintf(format, arguments...))
+}
+
+// shorterPeriodMessageStart marks a StatusDenied as that of BucketSettings.OnlyExtends.
+const shorterPeriodMessageStart = "the change would shorten a period"
+
+// IsShorterPeriodMessage reports whether message is the denial of BucketSettings.OnlyExtends.
+func IsShorterPeriodMessage(message string) bool {
+	return strings.HasPrefix(message, shorterPeriodMessageStart)
+}
+
+// CheckConditions returns a StatusDenied unless current meets OnlyExtends and RequiresUnlocked. It leaves a shorter period
+// of a locked policy to the check of the lock.
+func (s BucketSettings) CheckConditions(current clustermap.DeletionPolicy) error {
+	isShorter := func(next *time.Duration, period time.Duration) bool { return next != nil && *next < period }
+	switch {
+	case current.IsLocked && s.RequiresUnlocked:
+		return NewLockError("the bucket is locked, so its mode must stay COMPLIANCE")
+	case !current.IsLocked && s.OnlyExtends && (isShorter(s.Retention, current.Retention) || isShorter(s.UndeletePeriod, current.UndeletePeriod)):
+		return NewError(StatusDenied, "%s: the retention is %v, and the undelete period %v", shorterPeriodMessageStart, current.Retention, current.UndeletePeriod)
+	}
+	return nil
 }
