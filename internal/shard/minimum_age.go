@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/transport/protocol"
 )
@@ -56,18 +57,18 @@ func (w *tileWriter) protectYoungTiles(request *protocol.WriteRequest, holds *cl
 		}
 		mutation.Protection, mutation.Retention = protocol.ProtectionRetention, check
 		if graceTime > 0 && mutation.Kind != protocol.MutationDelete && tile.IsZarrMetadata(mutation.Key) {
-			mutation.Retention = w.newGraceCheck(cutoff, graceTime)
+			mutation.Retention = newGraceCheck(w.term, cutoff, graceTime)
 		}
 	}
 	return nil
 }
 
 // newGraceCheck returns the check of a key that has graceTime.
-func (w *tileWriter) newGraceCheck(cutoff int64, graceTime time.Duration) *protocol.RetentionCheck {
-	now, _ := w.term.Clock.Read()
+func newGraceCheck(term *leadership.Term, cutoff int64, graceTime time.Duration) *protocol.RetentionCheck {
+	now, _ := term.Clock.Read()
 	check := &protocol.RetentionCheck{Cutoff: cutoff, CheckedAt: now.Timestamp.UnixMilli()}
-	if w.term.Maps.GetMap().HasLevel(clustermap.Level4) {
-		check.EpochTime = w.term.Clock.GetReport().GetEpochTime()
+	if term.Maps.GetMap().HasLevel(clustermap.Level4) {
+		check.EpochTime = term.Clock.GetReport().GetEpochTime()
 	} else {
 		// After clocks were set back, Timestamp is the verified time, which a shutdown also sets back. Their distance
 		// shortens the grace time, so that it is open only by both.
