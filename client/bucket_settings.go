@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
@@ -30,7 +31,7 @@ type DeletionPolicy = clustermap.DeletionPolicy
 // SetBucketSettings changes the settings of a bucket. Once it returns nil, every shard enforces the deletion policy.
 // A change of that policy needs a leader in every shard; after ErrUnknownOutcome, call it again.
 func (c *Client) SetBucketSettings(ctx context.Context, name string, settings BucketSettings) error {
-	request := protocol.BucketRequest{Action: protocol.BucketSetSettings, Name: name, Settings: settings}
+	request := protocol.BucketRequest{Action: protocol.BucketSetSettings, Name: name, Settings: settings, StartsUndelete: settings.UndeletePeriod != nil}
 	if !settings.HasPolicy() {
 		return c.changeBucket(ctx, request)
 	}
@@ -45,7 +46,20 @@ func (c *Client) SetBucketSettings(ctx context.Context, name string, settings Bu
 	if err != nil {
 		return err
 	}
-	return c.enforceChange(ctx, name, changed)
+	return EnforcePolicy(ctx, c, name, changed)
+}
+
+// EnforcePolicy returns once every shard enforces the deletion policy that bucket has in changed, and its undelete period has
+// started. It is only for nodes.
+func EnforcePolicy(ctx context.Context, c *Client, bucket string, changed *clustermap.Map) error {
+	if err := c.enforceChange(ctx, bucket, changed); err != nil || changed.Buckets[bucket].Policy.PendingVersion == 0 {
+		return err
+	}
+	started, err := c.commitBucketChange(ctx, protocol.BucketRequest{Action: protocol.BucketStartUndelete, Name: bucket, KnownVersion: changed.Version})
+	if err != nil {
+		return fmt.Errorf("%w: the undelete period is recorded, but has not started: %s", ErrUnknownOutcome, err.Error())
+	}
+	return c.enforceChange(ctx, bucket, started)
 }
 
 // CheckpointSettings returns once a forced recovery would keep the cluster's present settings, such as the lock of the

@@ -22,10 +22,10 @@ import (
 type Selection = tile.Selection
 
 // RestoreCounts is the keys that a restore has given their past tile, has deleted because they had none, and has left
-// as they are because the present tile is protected or the past one is lost.
+// as they are because the present tile is protected, the past one is lost, or the past state is unknown.
 type RestoreCounts = protocol.RestoreCounts
 
-// RestoreChange is a key, and what a restore would do with it: "restore", "delete", "denied" or "lost".
+// RestoreChange is a key, and what a restore would do with it: "restore", "delete", "denied", "lost" or "unknown".
 type RestoreChange = protocol.RestoreChange
 
 // RetainedSlide sums up the deleted and overwritten tiles of a slide or another directory that can be restored.
@@ -33,10 +33,10 @@ type RetainedSlide = protocol.RetainedSlide
 
 // Restore returns the selected keys to their state at asOf, which must be within the bucket's undelete period. It needs
 // the verb admin, and a leader in every shard. It is not atomic: after an error, at least the counted keys have changed,
-// and it can be called again. A restore to a time before the call undoes it. A legal hold, a retention or a lost tile
-// is no error, so check DeniedCount and LostCount.
+// and it can be called again. A restore to a time before the call undoes it. A key that cannot get its past state stays as
+// it is, which is no error, so check RestoreCounts.CountFailures.
 func (c *Client) Restore(ctx context.Context, bucket string, selection Selection, asOf time.Time) (RestoreCounts, error) {
-	run := &restoreRun{client: c, arguments: protocol.RestoreArguments{AsOf: asOf.UnixMilli(), DefersMarkers: true}}
+	run := &restoreRun{client: c, arguments: protocol.RestoreArguments{AsOf: asOf.UnixMilli(), DefersMarkers: true, AcceptsUnknown: true}}
 	err := c.visitSelection(ctx, bucket, selection, run.restoreSlice)
 	if err == nil {
 		err = run.completeSlides(ctx, bucket, selection)
@@ -49,7 +49,7 @@ func (c *Client) Restore(ctx context.Context, bucket string, selection Selection
 
 // PlanRestore calls visit, one call at a time, for each key that differs from its state at asOf. It changes nothing.
 func (c *Client) PlanRestore(ctx context.Context, bucket string, selection Selection, asOf time.Time, visit func(RestoreChange)) (RestoreCounts, error) {
-	run := &restoreRun{client: c, arguments: protocol.RestoreArguments{AsOf: asOf.UnixMilli(), IsDryRun: true}, visit: visit}
+	run := &restoreRun{client: c, arguments: protocol.RestoreArguments{AsOf: asOf.UnixMilli(), IsDryRun: true, AcceptsUnknown: true}, visit: visit}
 	err := c.visitSelection(ctx, bucket, selection, run.restoreSlice)
 	return run.counts, err
 }
@@ -123,15 +123,15 @@ func (r *restoreRun) completeSlides(ctx context.Context, bucket string, selectio
 	}), false)
 }
 
-// findIncompleteDirectories returns the directories, at any depth, of the denied and lost keys. They end with a slash.
+// findIncompleteDirectories returns the directories, at any depth, of the keys that did not get their past state. They end with a slash.
 func (r *restoreRun) findIncompleteDirectories(ctx context.Context, bucket string, selection Selection) (isIncomplete map[string]bool, err error) {
-	if r.counts.DeniedCount+r.counts.LostCount == 0 || len(r.deferredMarkers)+len(r.changedSlideMarkers) == 0 {
+	if r.counts.CountFailures() == 0 || len(r.deferredMarkers)+len(r.changedSlideMarkers) == 0 {
 		return nil, nil
 	}
 	isIncomplete = map[string]bool{}
 	_, err = r.client.PlanRestore(ctx, bucket, selection, time.UnixMilli(r.arguments.AsOf), func(change RestoreChange) {
 		for index := range len(change.Key) {
-			if change.Key[index] == '/' && (change.Action == protocol.RestoreDenied || change.Action == protocol.RestoreLost) {
+			if change.Key[index] == '/' && change.Action.IsFailure() {
 				isIncomplete[change.Key[:index+1]] = true
 			}
 		}
@@ -153,7 +153,8 @@ func (c *Client) ListRetained(ctx context.Context, bucket string, selection Sele
 		defer mutex.Unlock()
 		for _, slide := range response.Slides {
 			if known, isKnown := slides[slide.Directory]; isKnown {
-				slide.Add(known)
+				known.Add(slide)
+				slide = known
 			}
 			slides[slide.Directory] = slide
 		}

@@ -10,6 +10,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"golang.org/x/term"
+
 	"stripeseal/client"
 	"stripeseal/internal/base/bytesize"
 )
@@ -31,9 +33,9 @@ func (t *restoreTime) UnmarshalText(text []byte) error {
 type restoreCommand struct {
 	prefixFlags
 	AsOf        restoreTime `name:"as-of" xor:"mode" required:"" placeholder:"TIME" help:"The time whose state is restored, in RFC 3339, such as 2031-05-04T09:30:00Z. Keys that had no tile then are deleted."`
-	IsList      bool        `name:"list" xor:"mode" required:"" help:"List the slides that have deleted or overwritten tiles to restore."`
+	IsList      bool        `name:"list" xor:"mode" required:"" help:"List the deletes and overwrites that can be undone, by slide."`
 	IsDryRun    bool        `name:"dry-run" help:"Print the keys that would change, and change nothing."`
-	IsConfirmed bool        `name:"yes" help:"Do not ask before --all restores the whole bucket."`
+	IsConfirmed bool        `name:"yes" help:"Do not ask before a restore of the whole bucket, or one that deletes tiles."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -54,8 +56,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	case c.IsDryRun:
 		return c.printPlan(ctx, connection)
 	}
-	if c.IsAll && !c.IsConfirmed {
-		if err := askConfirmation(ctx, fmt.Sprintf("--all undoes every change of the bucket %q after %s", c.Bucket, formatRestoreTime(c.AsOf.Time)), c.Bucket); err != nil {
+	if !c.IsConfirmed {
+		if err := c.confirmRestore(ctx, connection); err != nil {
 			return err
 		}
 	}
@@ -73,6 +75,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			fmt.Printf("note: restored tiles keep their modification times, so the lifecycle rule for the prefix %q may expire them again\n", rule.Prefix)
 		}
 	}
+	if counts.CountFailures() > 0 {
+		c.printFailedKeys(ctx, connection)
+	}
 	return checkRestoreCounts(counts)
 }
 
@@ -80,11 +85,57 @@ func formatRestoreTime(value time.Time) string { return value.UTC().Format(resto
 
 // checkRestoreCounts returns an error if some keys do not get their past state.
 func checkRestoreCounts(counts client.RestoreCounts) error {
-	if counts.DeniedCount+counts.LostCount == 0 {
+	var causes []string
+	for _, failure := range []struct {
+		count  int
+		format string
+	}{
+		{counts.DeniedCount, "a legal hold or the retention protects the present tiles of %d keys"},
+		{counts.LostCount, "the past tiles of %d keys are lost, or on disks that are out of service"},
+		{counts.UnknownCount, "the past state of %d keys is unknown: it is unreadable now, or was purged, salvaged or dated by wrong clocks"},
+	} {
+		if failure.count > 0 {
+			causes = append(causes, fmt.Sprintf(failure.format, failure.count))
+		}
+	}
+	if len(causes) == 0 {
 		return nil
 	}
-	return fmt.Errorf("a legal hold or the retention protects the present tiles of %d keys, and the past tiles of %d keys are lost; --dry-run lists them",
-		counts.DeniedCount, counts.LostCount)
+	return fmt.Errorf("%s; those keys stay as they are, and --dry-run lists them", strings.Join(causes, "; "))
+}
+
+// confirmRestore asks before a restore of the whole bucket, and on a terminal before one that deletes live tiles.
+func (c *restoreCommand) confirmRestore(ctx context.Context, connection *client.Client) error {
+	asOf := formatRestoreTime(c.AsOf.Time)
+	if c.IsAll {
+		return askConfirmation(ctx, fmt.Sprintf("--all undoes every change of the bucket %q after %s", c.Bucket, asOf), c.Bucket)
+	} else if !term.IsTerminal(int(os.Stdin.Fd())) {
+		return nil
+	}
+	counts, err := connection.PlanRestore(ctx, c.Bucket, c.getSelection(), c.AsOf.Time, func(client.RestoreChange) {})
+	if err != nil {
+		return fmt.Errorf("plan the restore of the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
+	} else if counts.DeletedCount == 0 {
+		return nil
+	}
+	return askConfirmation(ctx, fmt.Sprintf("The restore deletes %d tiles that were written after %s, and restores %d", counts.DeletedCount, asOf, counts.RestoredCount), c.Bucket)
+}
+
+// printFailedKeys names the first keys that a restore has left as they are.
+func (c *restoreCommand) printFailedKeys(ctx context.Context, connection *client.Client) {
+	const maxPrintedCount = 20
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	count := 0
+	// The command fails in any case, and its error tells how to list all keys.
+	_, _ = connection.PlanRestore(ctx, c.Bucket, c.getSelection(), c.AsOf.Time, func(change client.RestoreChange) {
+		if count == maxPrintedCount {
+			cancel()
+		} else if change.Action.IsFailure() {
+			fmt.Printf("%s %q\n", change.Action, change.Key)
+			count++
+		}
+	})
 }
 
 func (c *restoreCommand) printPlan(ctx context.Context, connection *client.Client) error {
@@ -105,11 +156,22 @@ func (c *restoreCommand) printRetained(ctx context.Context, connection *client.C
 		return fmt.Errorf("list the retained tiles of the bucket %q: %w", c.Bucket, err)
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "DIRECTORY\tTILES\tSIZE\tINTACT AS OF\tLAST CHANGE")
+	fmt.Fprintln(table, "DIRECTORY\tCHANGE\tTILES\tSIZE\tINTACT AS OF\tLAST CHANGE")
 	for _, slide := range slides {
-		fmt.Fprintf(table, "%q\t%d\t%v\t%s\t%s\n", slide.Directory, slide.TileCount, bytesize.Size(slide.Bytes),
-			formatRestoreTime(time.UnixMilli(slide.FirstChangeAt-1)), formatRestoreTime(time.UnixMilli(slide.LastChangeAt)))
+		tileCount, size := slide.TileCount, slide.Bytes
+		for _, change := range slide.Changes {
+			tileCount, size = tileCount-change.TileCount, size-change.Bytes
+		}
+		// No single time returns all of these tiles.
+		if tileCount > 0 {
+			fmt.Fprintf(table, "%q\tseveral\t%d\t%v\t-\t-\n", slide.Directory, tileCount, bytesize.Size(size))
+		}
+		for _, change := range slide.Changes {
+			fmt.Fprintf(table, "%q\t%s\t%d\t%v\t%s\t%s\n", slide.Directory, change.GetKind(), change.TileCount, bytesize.Size(change.Bytes),
+				formatRestoreTime(time.UnixMilli(change.FirstChangeAt-1)), formatRestoreTime(time.UnixMilli(change.LastChangeAt)))
+		}
 	}
+	fmt.Fprintln(table, "Each line is one change. Take the time from the mistake's line: a restore also undoes everything that was written after it.")
 	fmt.Fprintf(table, "The bucket can be restored as of any time from %s on.\n", formatRestoreTime(policy.GetRestorableStart(time.Now())))
 	return table.Flush()
 }

@@ -32,7 +32,7 @@ func TestRestoreOfAnOverwrittenAndDeletedSlide(t *testing.T) {
 	requireNoError(t, errors.Join(writer.putObject("case_files/0/0_0", "second"), writer.putObject("case_files/0/0_1", "added")))
 	requireSuccess(t, newCommand("delete", "--prefix", "case-2")...)
 	listing := requireSuccess(t, newCommand("restore", "--list")...)
-	match := regexp.MustCompile(`"case_files/" +1 +5 B +(\S+)`).FindStringSubmatch(listing)
+	match := regexp.MustCompile(`"case_files/" +overwrite +1 +5 B +(\S+)`).FindStringSubmatch(listing)
 	if requireSubstring(t, listing, `"case-2_files/"`); match == nil {
 		t.Fatalf("the listing lacks the overwritten tile:\n%s", listing)
 	}

@@ -193,6 +193,7 @@ func Start(config Config) (*Node, error) {
 	node.Agent.Start(node)
 	config.Scheduler.Go(node.runQuotaChecks)
 	config.Scheduler.Go(node.runLifecycle)
+	config.Scheduler.Go(node.runUndeleteStarts)
 	config.Scheduler.Go(node.runSweeper)
 	config.Scheduler.Go(node.collector.Run)
 	config.Scheduler.Go(node.runMapWatcher)

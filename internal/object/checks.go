@@ -29,6 +29,19 @@ func (c *Collector) LacksPieces(ctx context.Context, upload Upload) (bool, error
 	return isMissing, err
 }
 
+// CheckPieces returns protocol.OutcomeLost if the live or retained object of upload lacks a piece, OutcomeUnavailable if one
+// is not known to be readable now, and otherwise OutcomeOK. Its error is like that of ArePiecesUnused.
+func (c *Collector) CheckPieces(upload Upload) (protocol.Outcome, error) {
+	switch isMissing, err := c.store.LacksPieces(context.Background(), upload); {
+	case errors.Is(err, ErrPiecesUnavailable):
+		return protocol.OutcomeUnavailable, nil
+	case err == nil && isMissing:
+		return protocol.OutcomeLost, nil
+	default:
+		return protocol.OutcomeOK, c.convertNestedError("check the pieces of a retained object", err)
+	}
+}
+
 // IsRetained is that of Store. It is false after an error.
 func (c *Collector) IsRetained(ctx context.Context, upload Upload) bool {
 	isRetained, err := c.store.IsRetained(ctx, upload)

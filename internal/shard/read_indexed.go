@@ -67,8 +67,7 @@ func (p *readProgress) acceptTrailer(index int) {
 	p.results[index].Info = entry.Info
 }
 
-// completePages sets the details of the items of indexed tiles. records has those tiles, in the order of pages. A tile
-// whose details are lost is listed with its key and size alone, so that it can be found and replaced.
+// completePages sets the details of the items of indexed tiles. records has those tiles, in the order of pages.
 func (r *tileReader) completePages(sender caller, pages []protocol.Page, records []tileindex.Record) error {
 	if len(records) == 0 {
 		return nil
@@ -76,7 +75,7 @@ func (r *tileReader) completePages(sender caller, pages []protocol.Page, records
 	_, err := leadership.RunWhileLeading(r.term, func() (struct{}, error) {
 		return struct{}{}, r.jobs.Details.Complete(records, sender.getDetailsAccess())
 	})
-	if err != nil && !errors.Is(err, details.ErrUnreadable) {
+	if err != nil {
 		return err
 	}
 	for index := range pages {
@@ -87,9 +86,7 @@ func (r *tileReader) completePages(sender caller, pages []protocol.Page, records
 				continue
 			}
 			record := &records[0]
-			if records = records[1:]; record.Entry.IsIndexed() && !r.jobs.SlideIndexer.AreDetailsLost(&record.Entry) {
-				return details.ErrUnreadable
-			} else if record.Exists {
+			if records = records[1:]; record.Exists {
 				items = append(items, newItem(item.Key, record.Entry))
 			}
 		}

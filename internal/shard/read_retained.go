@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
@@ -20,21 +21,30 @@ func (l *leader) listRetained(sender caller, request *protocol.SelectionSlice) (
 	now, _ := l.term.Clock.Read()
 	restorableStart := sender.clusterMap.Buckets[request.Bucket].Policy.GetRestorableStart(now.LikelyTime).UnixMilli()
 	response := &protocol.RetainedResponse{}
+	addTile := func(version, next *tileindex.Record, writtenAt int64) {
+		if version.Version.Kind != tileindex.VersionTile || !version.Version.MayFollow(restorableStart) {
+			return
+		}
+		_, directory := version.Key.GetTileKey().GetLocality().Split()
+		added := protocol.NewRetainedSlide(directory, protocol.RetainedChange{
+			IsDelete: version.Version.IsDeleteBefore(next), TileCount: 1, Bytes: int64(version.Entry.Info.GetObjectSize()),
+			FirstChangeAt: version.Version.ChangedAt, LastChangeAt: version.Version.ChangedAt + version.Version.DateError,
+			// A tile is older than its replacement, whatever time it has.
+			NewestTileAt: min(max(writtenAt, version.Entry.Info.ModifiedAt), version.Version.ChangedAt-1),
+		})
+		if last := len(response.Slides) - 1; last >= 0 && response.Slides[last].Directory == directory {
+			response.Slides[last].Add(added)
+		} else {
+			response.Slides = append(response.Slides, added)
+		}
+	}
 	addKey := func(reader *tileindex.Reader, key tile.RoutingKey) {
-		_, directory := key.GetLocality().Split()
-		for version := range reader.VisitVersions(tile.GetKeyRange(key)) {
-			if version.Version.Kind != tileindex.VersionTile || version.Version.ChangedAt <= restorableStart {
-				continue
-			}
-			added := protocol.RetainedSlide{
-				Directory: directory, TileCount: 1, Bytes: int64(version.Entry.Info.GetObjectSize()),
-				FirstChangeAt: version.Version.ChangedAt, LastChangeAt: version.Version.ChangedAt,
-			}
-			if last := len(response.Slides) - 1; last >= 0 && response.Slides[last].Directory == directory {
-				response.Slides[last].Add(added)
-			} else {
-				response.Slides = append(response.Slides, added)
-			}
+		versions := slices.Collect(reader.VisitVersions(tile.GetKeyRange(key)))
+		// A restored or imported tile is older than its write, which has left the preceding version.
+		states, writtenAt := append(slices.Clip(versions), new(tileindex.ReadRecord(reader, key))), int64(0)
+		for index, version := range versions {
+			addTile(version, states[index+1], writtenAt)
+			writtenAt = version.Version.ChangedAt
 		}
 	}
 	err = l.term.ReadInRange(sender.keys, func() error {

@@ -172,10 +172,13 @@ func (w restorer) checkRestorable(sender caller, request *protocol.RestoreReques
 		return nil, err
 	}
 	policy, asOf := holds.GetPolicy(request.Slice.Bucket), time.UnixMilli(request.AsOf)
-	if err := policy.CheckRestorable(asOf, now.LikelyTime); err != nil {
+	if policy.PendingVersion != 0 {
+		return nil, protocol.NewError(protocol.StatusUnavailable, "the undelete period starts only once every shard has confirmed it")
+	} else if err := policy.CheckRestorable(asOf, now.LikelyTime); err != nil && now.DateError == 0 {
 		return nil, protocol.NewError(protocol.StatusInvalid, "%v", err)
-	} else if asOf.Before(policy.GetRestorableStart(now.Timestamp)) {
-		return nil, protocol.NewError(protocol.StatusUnavailable, "the clocks of the reachable nodes differ by %v, so versions may have expired", now.Timestamp.Sub(now.LikelyTime))
+	} else if err != nil || asOf.Before(policy.GetRestorableStart(now.Timestamp)) {
+		return nil, protocol.NewError(protocol.StatusUnavailable, "the clocks of the reachable nodes differ by %v, so versions may have expired",
+			max(now.Timestamp.Sub(now.LikelyTime), now.DateError))
 	}
 	return holds, nil
 }
@@ -213,7 +216,10 @@ func (p *restorePlan) buildWrite(request *protocol.RestoreRequest, response *pro
 			continue
 		case p.repeatsMarker:
 			mutation.Kind, mutation.Info = protocol.MutationPut, step.past.Info
-		case action == "", action == protocol.RestoreLost:
+		case action == protocol.RestoreUnknown && !request.AcceptsUnknown:
+			addChange(response, step, protocol.RestoreLost, request.IsDryRun)
+			continue
+		case action == "", action == protocol.RestoreLost, action == protocol.RestoreUnknown:
 			addChange(response, step, action, request.IsDryRun)
 			continue
 		case action == protocol.RestorePut && request.DefersMarkers && isMarker:

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/shard/details"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
@@ -26,7 +28,7 @@ func (p *restorePlan) alignToBlocks(index tileindex.Index) error {
 	})
 }
 
-// completeHolders gives the indexed versions that have past contents their details, unless those are lost.
+// completeHolders gives the indexed versions that have past contents their details, unless those are unreadable.
 func (w restorer) completeHolders(sender caller, pasts []tileindex.PastRecords) error {
 	var holders []*tileindex.Record
 	var completed []tileindex.Record
@@ -35,7 +37,7 @@ func (w restorer) completeHolders(sender caller, pasts []tileindex.PastRecords) 
 			holders, completed = append(holders, holder), append(completed, *holder)
 		}
 	}
-	if err := w.ignoreLostDetails(completed, w.jobs.Details.Complete(completed, sender.getDetailsAccess())); err != nil {
+	if err := w.completeReadableRecords(sender, completed); err != nil {
 		return err
 	}
 	for index, holder := range holders {
@@ -43,6 +45,14 @@ func (w restorer) completeHolders(sender caller, pasts []tileindex.PastRecords) 
 			return sequencer.ErrStaleFence
 		}
 		holder.Entry = completed[index].Entry
+	}
+	return nil
+}
+
+// completeReadableRecords leaves the records indexed whose details are unreadable. Their keys get protocol.RestoreUnknown.
+func (w restorer) completeReadableRecords(sender caller, records []tileindex.Record) error {
+	if err := w.jobs.Details.Complete(records, sender.getDetailsAccess()); !errors.Is(err, details.ErrUnreadable) {
+		return err
 	}
 	return nil
 }

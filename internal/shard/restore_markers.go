@@ -51,7 +51,7 @@ func (p *restorePlan) changesSlide(first int) bool {
 // checkMarker sets hasOutdatedMarker. It follows the restore of the slide's other keys, of which it sees only those in
 // this shard.
 func (p *restorePlan) checkMarker(index tileindex.Index) error {
-	if len(p.steps) != 1 || !p.steps[0].past.Exists {
+	if len(p.steps) != 1 || !p.steps[0].past.Exists || p.steps[0].past.IsUnknown {
 		return nil
 	}
 	marker, modifiedAt := p.steps[0].live.Key, p.steps[0].past.Info.ModifiedAt

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/transport/protocol"
@@ -125,8 +126,8 @@ type restoreStep struct {
 	slideMarker string
 }
 
-// listCandidates returns the sorted keys that have a version or a tile from after asOf.
-func (p *restorePlan) listCandidates(index tileindex.Index) (candidates []tile.RoutingKey, err error) {
+// listCandidates returns the sorted keys that have a version or a tile from after asOf, or may have had such a version.
+func (p *restorePlan) listCandidates(index tileindex.Index, limits *restoreLimits) (candidates []tile.RoutingKey, err error) {
 	collectKeys := func(findKey func(tile.Range) (tile.RoutingKey, bool), isChanged func(tile.RoutingKey) bool) {
 		count := 0
 		p.visitKeys(findKey, func(key tile.RoutingKey) bool {
@@ -140,7 +141,7 @@ func (p *restorePlan) listCandidates(index tileindex.Index) (candidates []tile.R
 	err = index.Read(p.keys, func(reader *tileindex.Reader) {
 		collectKeys(reader.FindVersionedKey, func(key tile.RoutingKey) bool {
 			for version := range reader.VisitVersions(tile.GetKeyRange(key)) {
-				if version.Version.ChangedAt > p.asOf {
+				if version.Version.MayFollow(p.asOf) {
 					return true
 				}
 			}
@@ -152,8 +153,8 @@ func (p *restorePlan) listCandidates(index tileindex.Index) (candidates []tile.R
 	}
 	// The narrower bounds keep this reader from stepping over all deleted entries of a slide.
 	err = index.Read(p.keys, func(reader *tileindex.Reader) {
-		collectKeys(newLiveKeyFinder(reader), func(tile.RoutingKey) bool {
-			return p.repeatsMarker || reader.GetEntry().Info.ModifiedAt > p.asOf
+		collectKeys(newLiveKeyFinder(reader), func(key tile.RoutingKey) bool {
+			return p.repeatsMarker || reader.GetEntry().Info.ModifiedAt > p.asOf || limits.mayLackVersion(key)
 		})
 	})
 	slices.Sort(candidates)
@@ -166,13 +167,17 @@ func (p *restorePlan) listCandidates(index tileindex.Index) (candidates []tile.R
 
 // planRestore sets the steps of plan. The sequencer refuses them if one of their keys changes after the request's fence.
 func (w restorer) planRestore(sender caller, plan *restorePlan) error {
-	candidates, err := plan.listCandidates(w.term.Index)
+	limits, err := loadRestoreLimits(w.term, plan.bucket, plan.asOf)
+	if err != nil {
+		return err
+	}
+	candidates, err := plan.listCandidates(w.term.Index, limits)
 	if err != nil || len(candidates) == 0 {
 		return err
 	}
 	records, err := w.jobs.Details.ReadRecords(candidates)
 	if err == nil {
-		err = w.ignoreLostDetails(records, w.jobs.Details.Complete(records, sender.getDetailsAccess()))
+		err = w.completeReadableRecords(sender, records)
 	}
 	if err != nil {
 		return err
@@ -193,47 +198,44 @@ func (w restorer) planRestore(sender caller, plan *restorePlan) error {
 	if err != nil {
 		return err
 	}
-	for index := range pasts {
-		plan.steps[index].past = pasts[index].ResolveState()
-	}
-	return w.markLostStates(plan.steps)
+	return w.resolveStates(plan, pasts)
 }
 
-// markLostStates sets IsLost for the contents that their stripes can no longer decode. While a node is away, its chunks may
-// return, so the tiles are restored, and are as unreadable as live ones until then.
-func (w restorer) markLostStates(steps []restoreStep) error {
-	clusterMap := w.term.Maps.GetMap()
-	items := make([]protocol.Item, len(steps))
-	for index := range steps {
-		if past := &steps[index].past; past.Location.IsSealed() {
-			items[index] = newItem("", tileindex.Entry{Location: past.Location, Info: past.Info})
-		}
-	}
-	err := w.jobs.MarkLostItems(items)
-	isAway := func(node clustermap.Node) bool {
-		return node.State != clustermap.NodeUp && node.State != clustermap.NodeRemoved
-	}
-	if slices.ContainsFunc(clusterMap.Nodes, isAway) || slices.ContainsFunc(w.term.Maps.GetMap().Nodes, isAway) {
+// resolveStates follows the read of pasts, so it sees the limit of each purge that has removed one of their versions.
+func (w restorer) resolveStates(plan *restorePlan, pasts []tileindex.PastRecords) error {
+	limits, err := loadRestoreLimits(w.term, plan.bucket, plan.asOf)
+	if err != nil {
 		return err
 	}
-	for index := range items {
-		steps[index].past.IsLost = steps[index].past.IsLost || items[index].IsLost()
+	now, err := w.term.ReadClusterTime()
+	if err != nil {
+		return err
 	}
-	return err
+	// An earlier leader's clock may have been ahead of this one's.
+	latestTime := now.Timestamp.Add(2 * clock.Tolerance).UnixMilli()
+	for index := range pasts {
+		step := &plan.steps[index]
+		step.past = pasts[index].ResolveState(limits.findLimit(step.live.Key).UndatedThrough, latestTime)
+		step.past.IsUnknown = step.past.IsUnknown || limits.mayLackVersion(step.live.Key)
+	}
+	return w.markUnreadableStates(plan)
 }
 
 // getAction returns "" if the key has its past state. It does not compare contents, whose digests a client can forge.
 func (s *restoreStep) getAction() protocol.RestoreAction {
 	live, past := &s.live.Entry.Info, &s.past.Info
 	switch {
-	case !s.past.Exists && s.live.Exists:
-		return protocol.RestoreDelete
-	case !s.past.Exists:
-		return ""
+	case s.past.IsUnknown:
+		return protocol.RestoreUnknown
 	case s.past.IsLost:
 		return protocol.RestoreLost
-	case s.past.Holder == "" && live.ModifiedAt == past.ModifiedAt && bytes.Equal(live.Attributes, past.Attributes):
+	case !s.past.Exists && !s.live.Exists,
+		s.past.Exists && s.past.Holder == "" && live.ModifiedAt == past.ModifiedAt && bytes.Equal(live.Attributes, past.Attributes):
 		return ""
+	case s.live.Exists && s.live.Entry.IsIndexed():
+		return protocol.RestoreUnknown // Without its details, the live tile could not be retained.
+	case !s.past.Exists:
+		return protocol.RestoreDelete
 	}
 	return protocol.RestorePut
 }

@@ -66,7 +66,7 @@ type attributionRequest struct{ state.Operation }
 // Decode reads what sendAttribution wrote.
 func (r *attributionRequest) Decode(reader *wire.Reader) {
 	switch r.Operation = state.ReadOperation(reader); r.Operation.(type) {
-	case *state.InheritBudgetOperation, *state.InheritHistoryOperation, *state.GrowReferencesOperation, *state.AdoptOperation:
+	case *state.InheritBudgetOperation, *state.InheritHistoryOperation, *state.GrowReferencesOperation, *state.AdoptOperation, *state.RestoreLimitsOperation:
 	default:
 		reader.Fail()
 	}

@@ -71,7 +71,7 @@ func (l *leader) recomputeDetails(sender caller, query *recomputeQuery) (codec.E
 			return false, false
 		}
 		return l.jobs.SlideIndexer.CheckLoss(entry)
-	})
+	}, l.jobs.LimitSalvagedTiles)
 	return rawResponse(wire.AppendUvarint(nil, count)), err
 }
 

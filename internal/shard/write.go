@@ -226,7 +226,7 @@ func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequ
 			return state.WriteResult{}, false, err
 		}
 		if write.ModifiedAt = now.Timestamp.UnixMilli(); write.Versioning != nil {
-			write.Versioning.ClockError = max(write.ModifiedAt-now.LikelyTime.UnixMilli(), 0)
+			w.dateVersions(write, now)
 		}
 		w.orderer.SetOrigin(write, precondition)
 		result, isDuplicate, err = w.submitInWindow(write, &sequencer.Submission{Payload: payload, Precondition: precondition, Deadline: deadline})

@@ -2,12 +2,11 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/shard/details"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
@@ -52,11 +51,19 @@ func (w *tileWriter) prepareWrite(write *state.WriteOperation, precondition *seq
 	if err != nil || len(keys) == 0 {
 		return err
 	}
-	_, err = leadership.RunWhileLeading(w.term, func() (struct{}, error) {
-		records, err := w.jobs.Details.Expand(keys, caller{clusterMap: w.term.Maps.GetMap()}.getDetailsAccess())
-		return struct{}{}, w.ignoreLostDetails(records, err)
+	_, err = leadership.RunWhileLeading(w.term, func() ([]tileindex.Record, error) {
+		return w.jobs.Details.Expand(keys, caller{clusterMap: w.term.Maps.GetMap()}.getDetailsAccess())
 	})
 	return err
+}
+
+// dateVersions sets the times of the Versioning of write, whose ModifiedAt is from now.
+func (w *tileWriter) dateVersions(write *state.WriteOperation, now clock.Reading) {
+	changedAt := now.LikelyTime
+	if write.Versioning.DateError = 0; now.DateError > 0 && w.term.Maps.GetMap().HasLevel(clustermap.Level4) {
+		changedAt, write.Versioning.DateError = now.EarliestTime, now.DateError.Milliseconds()
+	}
+	write.Versioning.ClockError = max(write.ModifiedAt-changedAt.UnixMilli(), 0)
 }
 
 // deletesAnyKey reports whether write has a delete of one of the sorted keys.
@@ -124,15 +131,4 @@ func admitExpansion(w *tileWriter, tileCount int, pins *writePins) error {
 	}
 	return protocol.NewError(protocol.StatusFull, "the SSDs of shard %d have no space to retain more deleted or overwritten tiles; "+
 		"restore or purge the retained ones, or wait for the end of their undelete period", w.term.ID)
-}
-
-// ignoreLostDetails returns err, unless it says only that the details of some records are lost permanently. Such
-// tiles must stay replaceable.
-func (w *tileWriter) ignoreLostDetails(records []tileindex.Record, err error) error {
-	if errors.Is(err, details.ErrUnreadable) && !slices.ContainsFunc(records, func(record tileindex.Record) bool {
-		return record.Exists && record.Entry.IsIndexed() && !w.jobs.SlideIndexer.AreDetailsLost(&record.Entry)
-	}) {
-		return nil
-	}
-	return err
 }

@@ -54,15 +54,17 @@ func convertToTime(offset, now time.Duration) time.Time { return time.Unix(0, in
 // one that is nearest to the result of combineSamples.
 func findLikelyOffset(samples []bounds) time.Duration {
 	combined := combineSamples(samples).latest
-	countAgreeing := func(sample bounds) (count int) {
-		for _, other := range samples {
-			if other.earliest-Tolerance <= sample.latest && sample.earliest-Tolerance <= other.latest {
-				count++
-			}
-		}
-		return count
-	}
 	return slices.MaxFunc(samples, func(a, b bounds) int {
-		return cmp.Or(countAgreeing(a)-countAgreeing(b), cmp.Compare((b.latest-combined).Abs(), (a.latest-combined).Abs()))
+		return cmp.Or(countAgreeing(samples, a)-countAgreeing(samples, b), cmp.Compare((b.latest-combined).Abs(), (a.latest-combined).Abs()))
 	}).latest
+}
+
+// countAgreeing returns the number of samples within Tolerance of sample.
+func countAgreeing(samples []bounds, sample bounds) (count int) {
+	for _, other := range samples {
+		if other.earliest-Tolerance <= sample.latest && sample.earliest-Tolerance <= other.latest {
+			count++
+		}
+	}
+	return count
 }

@@ -5,6 +5,7 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -59,6 +60,7 @@ type estimate struct {
 	outlierError time.Duration
 	// localOffset is the offset from the monotonic clock to the local wall clock at startedAt.
 	localOffset time.Duration
+	dates       dateOffsets
 }
 
 // Reading is the cluster time at one moment. Its bounds hold while at most two clocks are wrong.
@@ -71,6 +73,9 @@ type Reading struct {
 	// LikelyTime is Timestamp, unless that is too late because a wrong clock is among fewer than five samples. It is no
 	// bound, so it may only order a change against a time that a user gives.
 	LikelyTime time.Time
+	// DateError is 0 if LikelyTime is right. Otherwise the true time is up to that much after EarliestTime.
+	DateError    time.Duration
+	EarliestTime time.Time
 	// Elapsed is at least Tolerance before the true time. Use ExpiryTime to destroy anything by its age.
 	Elapsed time.Time
 	// LocalError is how far the local clock is ahead, or behind if negative. It is 0 within Tolerance.
@@ -166,8 +171,11 @@ func (c *Clock) readEstimate(current *estimate) (reading Reading, isOutdated boo
 			reading.Timestamp = verifiedTime
 		}
 	}
-	if reading.LikelyTime = reading.Timestamp; current.outlierError > Tolerance {
-		reading.LikelyTime = latest.Add(-current.outlierError)
+	if reading.LikelyTime = reading.Timestamp; current.latest-current.dates.likely > Tolerance {
+		reading.LikelyTime = convertToTime(current.dates.likely, now)
+	}
+	if possible := current.dates.possible; possible != (bounds{}) {
+		reading.EarliestTime, reading.DateError = convertToTime(possible.earliest, now), possible.latest-possible.earliest
 	}
 	return reading, local.Sub(convertToTime(current.localOffset, now)) > Tolerance
 }
@@ -180,7 +188,7 @@ func (c *Clock) runRounds() {
 		if samples, peers := collectSamples(c.config, &c.peerClocks, c.verified.Load()); samples != nil {
 			next := &estimate{bounds: combineSamples(samples), startedAt: startedAt, localOffset: localOffset}
 			next.outlierError = next.latest - findLikelyOffset(samples)
-			c.publishEstimate(next, peers)
+			c.publishEstimate(next, samples, peers)
 		} else {
 			sched.Sleep(scheduler, retryInterval)
 		}
@@ -188,7 +196,7 @@ func (c *Clock) runRounds() {
 	}
 }
 
-func (c *Clock) publishEstimate(next *estimate, peers []verifiedSample) {
+func (c *Clock) publishEstimate(next *estimate, samples []bounds, peers []verifiedSample) {
 	clusterMap := c.config.Maps.GetMap()
 	stored := newVerifiedOffset(clusterMap.VerifiedTime, c.config.Scheduler.Now())
 	c.mutex.Lock()
@@ -200,6 +208,7 @@ func (c *Clock) publishEstimate(next *estimate, peers []verifiedSample) {
 		stored.epoch++ // An unknown time has passed since it was stored.
 	}
 	c.storeVerified(chooseLater(own, stored))
+	next.dates = findDateOffsets(samples, c.verified.Load(), cmp.Or(c.current.Load(), next).dates)
 	c.current.Store(next)
 	c.nextEstimate.Set()
 	c.nextEstimate = &sched.Event{}

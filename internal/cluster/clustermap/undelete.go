@@ -12,6 +12,12 @@ func (p DeletionPolicy) GetRestorableStart(now time.Time) time.Time {
 	return time.UnixMilli(max(p.UndeleteStart, now.Add(-p.UndeletePeriod).UnixMilli())).UTC()
 }
 
+// IsRetained reports whether a restore may need the version of a change up to the Unix milliseconds latestAt. cutoff is the
+// time before which a change is older than UndeletePeriod.
+func (p DeletionPolicy) IsRetained(latestAt int64, cutoff time.Time) bool {
+	return p.UndeletePeriod > 0 && latestAt >= max(p.UndeleteStart, cutoff.UnixMilli())
+}
+
 // CheckRestorable returns an error unless the bucket has every change between asOf and now.
 func (p DeletionPolicy) CheckRestorable(asOf, now time.Time) error {
 	switch start := p.GetRestorableStart(now); {

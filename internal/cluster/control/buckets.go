@@ -61,7 +61,9 @@ func planBucketChange(current *state, request *protocol.BucketRequest, now time.
 	case protocol.BucketSetCORS:
 		bucket.CORS = request.CORS
 	case protocol.BucketSetSettings:
-		return planBucketSettings(current, request.Name, request.Settings, now)
+		return planBucketSettings(current, request, now)
+	case protocol.BucketStartUndelete:
+		return planUndeleteStart(current, request, now)
 	case protocol.BucketClose:
 		bucket.ClosedVersion = cmp.Or(bucket.ClosedVersion, current.newDelta().Version)
 	case protocol.BucketDelete, protocol.BucketReopen:

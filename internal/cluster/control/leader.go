@@ -188,7 +188,7 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		err = l.commitRequest(protocol.RequestID{}, func(current *state) (*delta, error) { return l.planJoin(current, request.Join, request.MaxLevel) })
 	case request.Bucket != nil:
 		plan := func(current *state) (*delta, error) {
-			now, err := l.readBucketTime(request.Bucket)
+			now, err := l.readBucketTime(current, request.Bucket)
 			if err != nil {
 				return nil, err
 			}

@@ -39,6 +39,9 @@ const (
 	ChangeLogHeaderRecordKind = 0xe1 // 0: changelog.Extent
 	PublisherRecordKind       = 0xe2 // shard ID: the term and the number of its last publication
 	ChangeLogRecordKind       = 0xe3 // offset: changelog.Record
+
+	// Feature level 4.
+	RestoreLimitRecordKind = 0xe9 // state.RestoreLimit: nothing
 )
 
 // RecordVersion1 is the first version of every kind of record. A record's value starts with its version. To change
@@ -81,6 +84,8 @@ var recordFormats = [256]struct {
 	ChangeLogHeaderRecordKind: {"change log header", RecordVersion1},
 	PublisherRecordKind:       {"publisher record", RecordVersion1},
 	ChangeLogRecordKind:       {"change log record", RecordVersion1},
+
+	RestoreLimitRecordKind: {"restore limit", RecordVersion1},
 }
 
 // GetRecordVersion returns the version of a value that DecodeRecord has accepted.

@@ -20,14 +20,18 @@ type LossCheck func(*tileindex.Entry) (areDetailsLost, isContentLost bool)
 
 // Recompute expands the indexed tiles among keys. If the details of one are lost, it computes the checksum and the MD5 from
 // the content, and counts the tile. Such a tile loses its attributes, and gets the upper bound of its time. If its content
-// is lost too, it gets tile.LostMD5, so that it can be looked up and replaced like any other unreadable tile.
-func (s *Source) Recompute(keys []tile.RoutingKey, checkLoss LossCheck) (count int, err error) {
+// is lost too, it gets tile.LostMD5, so that it can be looked up and replaced like any other unreadable tile. It first passes
+// the tiles whose details are unreadable to recordLoss.
+func (s *Source) Recompute(keys []tile.RoutingKey, checkLoss LossCheck, recordLoss func([]*tileindex.Record) error) (count int, err error) {
 	defer s.PinKeys(keys)()
 	records, err := s.Expand(keys, Access{Cause: device.CauseRepair})
 	if !errors.Is(err, ErrUnreadable) {
 		return 0, err
 	}
 	lost := selectIndexed(records)
+	if err := recordLoss(lost); err != nil {
+		return 0, err
+	}
 	slices.SortFunc(lost, func(a, b *tileindex.Record) int {
 		first, second := a.Entry.Location, b.Entry.Location
 		return cmp.Or(state.CompareSegmentIDs(first.Segment, second.Segment), first.Offset-second.Offset)

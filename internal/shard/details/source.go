@@ -29,7 +29,7 @@ const (
 
 // ErrUnreadable means that neither the page nor the trailer of an indexed tile can be read.
 var ErrUnreadable = protocol.NewError(protocol.StatusUnavailable,
-	"too few intact chunks of the slide's listing table are reachable")
+	"too few intact chunks of the slide's listing table are reachable; if they are destroyed, run `stripeseal unreadable --salvage`")
 
 var errBusy = protocol.NewError(protocol.StatusOverloaded, "%v", chunkstore.ErrBusy)
 

@@ -76,6 +76,8 @@ type environment struct {
 	retention      *retention
 	capacity       capacityModel
 	Details        *details.Source
+	// mayHaveRestoreLimits is false if the shard has no state.RestoreLimit.
+	mayHaveRestoreLimits atomic.Bool
 	// requestBase is that of the Checkpointer, and scheduleReclaim that of the Set.
 	requestBase     func(part chunkstore.SegmentID)
 	scheduleReclaim func()
@@ -120,6 +122,8 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	j.Splitter = &Splitter{environment: e, sealer: j.Sealer, load: loadTracker{limit: node.splitLoad, windowStart: term.Now()}}
 	j.slides = &slideMaintainer{environment: e, unbalanced: map[tile.RoutingKey]struct{}{}}
 	e.Details, j.SlideIndexer = details.NewSource(term), newSlideIndexer(e)
+	limits, err := state.ListRestoreLimits(term.State)
+	e.mayHaveRestoreLimits.Store(len(limits) > 0 || err != nil)
 	j.versions = &versionExpirer{environment: e, lock: sched.NewSemaphore(term.Scheduler, maxRestoreCount)}
 	j.Purger = &Purger{
 		environment: e, reclaimer: j.Reclaimer, splitter: j.Splitter, sealer: j.Sealer, checkpointer: j.Checkpointer,

@@ -178,14 +178,8 @@ func hasLostDetails(entry *tileindex.Entry, broken map[chunkstore.SegmentID]*bro
 		holder != nil && holder.hasLostRange(location.Offset, entry.Info.Size+int(location.Trailer.Size)))
 }
 
-// AreDetailsLost reports whether the details of an indexed tile stay unreadable after the nodes that are expected
-// back have returned.
-func (x *SlideIndexer) AreDetailsLost(entry *tileindex.Entry) bool {
-	areDetailsLost, _ := x.CheckLoss(entry)
-	return areDetailsLost
-}
-
-// CheckLoss is AreDetailsLost, and reports the same of the tile's content.
+// CheckLoss reports whether the details of an indexed tile are on lost chunks, and the same of its content. The chunks of a lost
+// node or of an unmounted disk may return, so only a salvage, which checks all nodes and disks, may act on it.
 func (x *SlideIndexer) CheckLoss(entry *tileindex.Entry) (areDetailsLost, isContentLost bool) {
 	clusterMap, broken := x.term.Maps.GetMap(), map[chunkstore.SegmentID]*brokenSegment{}
 	x.runner.lockShared()

@@ -2,7 +2,6 @@ package jobs
 
 import (
 	"iter"
-	"slices"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
@@ -22,14 +21,14 @@ type versionPurge struct {
 
 // visitPurgedVersions calls remove for the versions that request selects. It fails at a version that holds protect.
 func (p *Purger) visitPurgedVersions(
-	request *protocol.PurgeRequest, getHolds func() *clustermap.LegalHolds, remove func(state.Operation) error,
+	request *protocol.PurgeRequest, getHolds func() *clustermap.LegalHolds, remove func([]tile.RoutingKey, state.Operation) error,
 ) error {
 	purge := versionPurge{index: p.term.Index, request: request, target: newPurgeTarget(request.Bucket, request.Prefixes...)}
 	purge.remove = func(keys []tile.RoutingKey, removal state.Operation) error {
 		if err := checkVersionsErasable(keys, getHolds()); err != nil {
 			return err
 		}
-		return remove(removal)
+		return remove(keys, removal)
 	}
 	// An alias goes before the block that has its content. Compaction may expand a block at any time.
 	hadRetainedBlocks := p.hasRetainedBlocks()
@@ -49,9 +48,20 @@ func (v *versionPurge) selectVersion(versionKey tile.RoutingKey, _ *tileindex.Ve
 		return false, tile.GetPrefixEnd(locality)
 	}
 	_, name := key.Split()
-	return id < v.request.VersionBound && v.target.matches(key) && slices.ContainsFunc(v.request.Prefixes, func(prefix string) bool {
-		return tile.Selection{Prefix: prefix, IsPartial: !v.request.IsWholeName}.Contains(name)
-	}), ""
+	if id < v.request.VersionBound && v.target.matches(key) {
+		_, isSelected = findPurgeSelection(v.request, name)
+	}
+	return isSelected, ""
+}
+
+// findPurgeSelection returns the first selection of request that has the key name.
+func findPurgeSelection(request *protocol.PurgeRequest, name string) (_ tile.Selection, isFound bool) {
+	for _, prefix := range request.Prefixes {
+		if selection := (tile.Selection{Prefix: prefix, IsPartial: !request.IsWholeName}); selection.Contains(name) {
+			return selection, true
+		}
+	}
+	return tile.Selection{}, false
 }
 
 func (v *versionPurge) removeRecords() error {
@@ -127,7 +137,7 @@ func (p *Purger) issueVersionBound(request *protocol.PurgeRequest) (string, erro
 	if bounded.VersionBound = p.term.GetVersionID(); request.AcceptsBound {
 		return bounded.VersionBound, nil
 	}
-	return "", p.visitPurgedVersions(&bounded, p.term.Sequencer.GetLegalHolds, func(state.Operation) error {
+	return "", p.visitPurgedVersions(&bounded, p.term.Sequencer.GetLegalHolds, func([]tile.RoutingKey, state.Operation) error {
 		return protocol.NewError(protocol.StatusInvalid, "the purge selects retained tiles, which needs a later client than version 2.1")
 	})
 }
@@ -154,7 +164,11 @@ func (p *Purger) CheckLockedVersions(request *protocol.PurgeRequest, holds *clus
 
 // purgeVersions makes the retained tiles of request dead. The sequencer must have the holds of this term.
 func (p *Purger) purgeVersions(request *protocol.PurgeRequest) error {
-	return p.visitPurgedVersions(request, p.term.Sequencer.GetLegalHolds, func(removal state.Operation) error {
+	limits := purgeLimits{environment: p.environment, request: request, committed: map[string]state.RestoreLimit{}}
+	return p.visitPurgedVersions(request, p.term.Sequencer.GetLegalHolds, func(keys []tile.RoutingKey, removal state.Operation) error {
+		if err := limits.raiseLimits(keys); err != nil {
+			return err
+		}
 		return p.term.CommitWithRetry(removal, nil)
 	})
 }

@@ -25,6 +25,9 @@ func (r *Reclaimer) AssertReferences() error {
 // for this one, so that one AssertReferences reaches the end of a chain of any length.
 func (j *Set) CommitAttribution(operation state.Operation) error {
 	err := j.runWithAdoptionLock(func() error { return j.term.Sequencer.Commit(operation) })
+	if _, hasLimits := operation.(*state.RestoreLimitsOperation); hasLimits {
+		j.mayHaveRestoreLimits.Store(true)
+	}
 	assertion, isAssertion := operation.(*state.AdoptOperation)
 	if err != nil || !isAssertion {
 		return err

@@ -147,6 +147,9 @@ func (s *splitCopy) handOff() error {
 		if err := child.copyHistory(true); err != nil {
 			return err
 		}
+		if err := child.copyRestoreLimits(); err != nil {
+			return err
+		}
 		child.references, err = callSplitStep(s.term, child.childID, &state.SplitOperation{Step: state.StepBarrier, Target: child.target})
 		return err
 	})

@@ -1,8 +1,10 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"stripeseal/internal/base/admission"
@@ -27,6 +29,9 @@ const (
 	removedBlockCount, visitedBlockCount = 64, 1 << 14
 	// maxRestoreCount bounds the slices of restores that a shard commits at a time.
 	maxRestoreCount = 1024
+	// An early sweep follows a pause of sweepPauseFactor times the previous sweep. One for space also waits for minSweepPause,
+	// and for sweepPausePerShard because each sweep asks the control leader for the map.
+	minSweepPause, sweepPausePerShard, sweepPauseFactor = time.Second, 5 * time.Millisecond, 8
 )
 
 // versionExpirer removes the versions that are older than the undelete period of their bucket. The runner's lock guards
@@ -39,6 +44,12 @@ type versionExpirer struct {
 	sweep *versionSweep
 	// sweptAt is the start of the last sweep, or 0.
 	sweptAt time.Duration
+	// No early sweep starts before idleUntil. spaceCheckedAt is when needsEarlySweep has last looked for a lack of space.
+	idleUntil, spaceCheckedAt time.Duration
+	// sweptPolicies is the version of the deletion policies that the last sweep has had, and nextExpiryAt the Unix milliseconds
+	// before which no version expires under them.
+	sweptPolicies uint64
+	nextExpiryAt  int64
 }
 
 // versionSweep is a pass through the versions of a shard. Only its running task uses it.
@@ -48,15 +59,19 @@ type versionSweep struct {
 	clusterMap *clustermap.Map
 	now        clock.ExpiryTime
 	from       tile.RoutingKey
+	// nextExpiryAt becomes that of the versionExpirer.
+	nextExpiryAt int64
 	// The retained blocks follow the versions that have records of their own.
 	isAtBlocks, isFinished bool
 }
 
 // scheduleExpiry starts the next task of a sweep. The caller holds the runner's lock.
 func (x *versionExpirer) scheduleExpiry(clusterMap *clustermap.Map) {
-	isDue := x.sweep != nil || x.sweptAt == 0 || x.term.Now()-x.sweptAt >= clusterMap.Settings.ReclaimTime/versionSweepCount
-	if !isDue || x.state.GetTotals().Versions.Count == 0 || !x.runner.canStart(jobVersionExpiry) ||
+	if x.state.GetTotals().Versions.Count == 0 && !x.mayHaveRestoreLimits.Load() || !x.runner.canStart(jobVersionExpiry) ||
 		x.state.GetRangeState().Phase != state.PhaseActive || x.retention.areFreesSuspended(clusterMap) {
+		return
+	}
+	if x.sweep == nil && x.sweptAt != 0 && x.term.Now()-x.sweptAt < clusterMap.Settings.ReclaimTime/versionSweepCount && !x.needsEarlySweep(clusterMap) {
 		return
 	}
 	if x.sweep == nil {
@@ -65,11 +80,51 @@ func (x *versionExpirer) scheduleExpiry(clusterMap *clustermap.Map) {
 	sweep := x.sweep
 	x.runner.start(task{kind: jobVersionExpiry, run: func() error { return x.advanceSweep(sweep) }, finish: func(err error) {
 		if sweep.isFinished || x.state.GetTotals().Versions.Count == 0 {
-			x.sweep = nil
+			x.finishSweep(clusterMap)
 		} else if err == nil {
 			x.scheduleExpiry(x.term.Maps.GetMap())
 		}
 	}})
+}
+
+// needsEarlySweep reports whether a policy has changed, or an expired version takes space that writes are refused for.
+func (x *versionExpirer) needsEarlySweep(clusterMap *clustermap.Map) bool {
+	switch now := x.term.Now(); {
+	case now < x.idleUntil:
+		return false
+	case clusterMap.LegalHolds.GetVersion() > x.sweptPolicies:
+		return true
+	case now-max(x.sweptAt, x.spaceCheckedAt) < minSweepPause+time.Duration(len(clusterMap.Shards))*sweepPausePerShard:
+		return false
+	}
+	x.spaceCheckedAt = x.term.Now()
+	if now, _ := x.term.Clock.Read(); now.Timestamp.UnixMilli() < x.nextExpiryAt {
+		return false
+	}
+	for _, bucket := range clusterMap.Buckets {
+		if bucket.IsQuotaReached && bucket.Policy.UndeletePeriod > 0 {
+			return true
+		}
+	}
+	return x.capacity.isUnderPressure(clusterMap) || !x.term.Replica.HasSSDSpace()
+}
+
+// finishSweep takes the map from the start of the sweep's last task.
+func (x *versionExpirer) finishSweep(clusterMap *clustermap.Map) {
+	clusterMap = cmp.Or(x.sweep.clusterMap, clusterMap)
+	x.idleUntil = x.term.Now() + sweepPauseFactor*(x.term.Now()-x.sweptAt)
+	x.sweptPolicies, x.nextExpiryAt, x.sweep = clusterMap.LegalHolds.GetVersion(), x.sweep.nextExpiryAt, nil
+}
+
+// isRetained reports whether sweep keeps the version of a change in bucket up to the Unix milliseconds latestAt.
+func (x *versionExpirer) isRetained(sweep *versionSweep, bucket string, latestAt int64) bool {
+	policy := sweep.clusterMap.Buckets[bucket].Policy
+	if !policy.IsRetained(latestAt, sweep.now.GetCutoff(policy.UndeletePeriod)) {
+		// Without a period even a version from the future goes, unless the sequencer has accepted it under a later policy.
+		return policy.UndeletePeriod == 0 && x.term.Sequencer.GetLegalHolds().GetPolicy(bucket).Version > sweep.clusterMap.Version
+	}
+	sweep.nextExpiryAt = min(sweep.nextExpiryAt, latestAt+policy.UndeletePeriod.Milliseconds())
+	return true
 }
 
 func (x *versionExpirer) advanceSweep(sweep *versionSweep) (err error) {
@@ -83,13 +138,20 @@ func (x *versionExpirer) advanceSweep(sweep *versionSweep) (err error) {
 		if sweep.clusterMap, err = x.term.RefreshMap(); err != nil {
 			return err
 		}
+		sweep.nextExpiryAt = math.MaxInt64
+		for _, bucket := range sweep.clusterMap.Buckets {
+			if period := bucket.Policy.UndeletePeriod; period > 0 {
+				sweep.nextExpiryAt = min(sweep.nextExpiryAt, sweep.now.Now.Add(period).UnixMilli())
+			}
+		}
+		// A restore checks its time after it has read the limits, so their removal needs no lock.
+		if err := x.removeRestoreLimits(func(bucket string, latestAt int64) bool { return x.isRetained(sweep, bucket, latestAt) }); err != nil {
+			return err
+		}
 	}
 	isExpired := func(key tile.RoutingKey, version *tileindex.Version) (bool, tile.RoutingKey) {
 		bucket, _ := key.GetTileKey().Split()
-		period := sweep.clusterMap.Buckets[bucket].Policy.UndeletePeriod
-		// Without a period even a version from the future goes, unless the sequencer has accepted it under a later policy.
-		isUnused := period == 0 && x.term.Sequencer.GetLegalHolds().GetPolicy(bucket).Version <= sweep.clusterMap.Version
-		return isUnused || version.LatestAt < sweep.now.GetCutoff(period).UnixMilli(), ""
+		return !x.isRetained(sweep, bucket, version.LatestAt), ""
 	}
 	var keys []tile.RoutingKey
 	var next tile.RoutingKey

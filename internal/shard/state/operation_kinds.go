@@ -50,6 +50,9 @@ const (
 	blockRestoreKind     = 112
 	removeBlocksKind     = 113
 	transferBudgetKind   = 120
+
+	// Feature level 4.
+	restoreLimitsKind = 114
 )
 
 // ReadOperation reads what Operation.Append wrote.
@@ -79,6 +82,8 @@ func ReadOperation(reader *wire.Reader) Operation {
 		return &RemoveBlocksOperation{Keys: codec.ReadRoutingKeys(reader), Time: int64(reader.Uvarint())}
 	case removeVersionsKind:
 		return readRemoveVersionsOperation(reader)
+	case restoreLimitsKind:
+		return readRestoreLimitsOperation(reader)
 	case relocateKind:
 		return readRelocateOperation(reader)
 	case replaceChunksKind:

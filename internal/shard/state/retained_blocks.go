@@ -16,7 +16,7 @@ func (e versionEffects) retainBlocks() {
 	if o.Versioning == nil {
 		return
 	}
-	version := tileindex.Version{Kind: tileindex.VersionTile, ChangedAt: o.ModifiedAt - o.Versioning.ClockError, LatestAt: o.ModifiedAt}
+	version := o.newVersion(tileindex.VersionTile)
 	for _, key := range o.DeletedBlocks {
 		if retained, named := e.c.update.GetBlocks().RetainBlock(key, o.Versioning.ID, version); retained != nil {
 			blockEffects{e.c}.countWholeBlock(retained, named, 1)
@@ -69,10 +69,9 @@ func (e versionEffects) restoreBlock(retained *tileindex.Block, indexes []int) {
 	for position, index := range indexes {
 		targets[position], holders[position] = o.Records[index], o.Versioning.holders[index]
 	}
-	gap := tileindex.Version{
-		Kind: tileindex.VersionGap, AbsentSince: retained.Version.ChangedAt, ChangedAt: o.ModifiedAt - o.Versioning.ClockError,
-		LatestAt: max(o.ModifiedAt, retained.NewestAt),
-	}
+	gap := o.newVersion(tileindex.VersionGap)
+	gap.AbsentSince, gap.DateError = retained.Version.ChangedAt, max(gap.DateError, retained.Version.DateError)
+	gap.LatestAt = max(gap.LatestAt, gap.ChangedAt+gap.DateError, retained.NewestAt)
 	gap.IsNextPostdated = retained.NewestAt > gap.ChangedAt
 	live, remainder := c.update.GetBlocks().RestoreBlock(retained.GetKey(), gap, targets, holders)
 	blockEffects{c}.countBlock(live, 1)

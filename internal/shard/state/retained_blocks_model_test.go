@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -144,7 +145,7 @@ func (m *retentionModel) resolveState(index *tileindex.Reader, key tile.RoutingK
 		block = past.Holder.Entry.GetBlock()
 	}
 	m.completeEntry(past.Holder)
-	return live, past.ResolveState(), block
+	return live, past.ResolveState(0, math.MaxInt64), block
 }
 
 func (m *retentionModel) drawTime() int64 {
@@ -331,5 +332,10 @@ func listRetainedBlockOperations() []Operation {
 		},
 		&RemoveBlocksOperation{Keys: versionKeys, Time: 3000},
 		&ExpandOperation{Export: tileindex.Export{Records: []tileindex.ExportedRecord{{Key: versionKeys[0], Exists: true, Version: gap}}}},
+		&RestoreLimitsOperation{Added: []RestoreLimit{{slideBucket, HashSelection(tile.Selection{Prefix: "slide"}), 1000, 2000}}},
+		&WriteOperation{Bucket: slideBucket, HasOrigin: true, DeletedBlocks: []tile.RoutingKey{key}, Versioning: &Versioning{ID: id, DateError: 700}},
+		&ExpandOperation{Export: tileindex.Export{Records: []tileindex.ExportedRecord{
+			{Key: versionKeys[0], Exists: true, Version: tileindex.Version{Kind: tileindex.VersionTile, ChangedAt: 1000, LatestAt: 1700, DateError: 700}},
+		}}},
 	}
 }

@@ -133,7 +133,7 @@ func (d *deadRecordChecker) isDead(stored tileindex.StoredRecord) bool {
 	}
 	switch stored.Key[0] {
 	case codec.TotalsRecordKind, codec.SegmentUsageRecordKind, codec.RangeStateRecordKind, codec.ReclaimTimeRecordKind,
-		codec.StaleTrailerRecordKind:
+		codec.StaleTrailerRecordKind, codec.RestoreLimitRecordKind:
 		return false
 	case codec.SegmentRecordKind:
 		if stored.Value == nil {

@@ -73,6 +73,8 @@ type Versioning struct {
 	ID string
 	// ClockError is the milliseconds by which the ModifiedAt of the write is after its likely time.
 	ClockError int64
+	// DateError is that of tileindex.Version.
+	DateError int64
 	// CompletesNoSlide keeps the restored markers from completing their slides.
 	CompletesNoSlide bool
 	// Holders is empty unless the write is a restore, whose puts bring no content. It then has the ID of the version
@@ -86,12 +88,19 @@ type Versioning struct {
 	versions, holders []*tileindex.Record
 }
 
+// The flags of a logged Versioning.
+const completesNoSlideFlag, dateErrorFlag = 1, 2
+
 func (v *Versioning) append(buffer []byte) []byte {
 	if len(v.RestoredBlocks) > 0 {
 		buffer = codec.AppendRoutingKeys(append(buffer, blockRestoreKind), v.RestoredBlocks)
 	}
 	buffer = wire.AppendUvarint(wire.AppendBytes(append(buffer, versionedWriteKind), v.ID), v.ClockError)
-	buffer = wire.AppendUvarint(wire.AppendBool(buffer, v.CompletesNoSlide), len(v.Holders))
+	if buffer = wire.AppendBool(buffer, v.CompletesNoSlide); v.DateError > 0 {
+		buffer[len(buffer)-1] |= dateErrorFlag
+		buffer = wire.AppendUvarint(buffer, v.DateError)
+	}
+	buffer = wire.AppendUvarint(buffer, len(v.Holders))
 	previous := ""
 	for _, holder := range v.Holders {
 		buffer, previous = wire.AppendKey(buffer, previous, holder), holder
@@ -100,7 +109,11 @@ func (v *Versioning) append(buffer []byte) []byte {
 }
 
 func readVersionedWrite(reader *wire.Reader) *WriteOperation {
-	versioning, previous := &Versioning{ID: reader.Text(), ClockError: int64(reader.Uvarint()), CompletesNoSlide: reader.Bool()}, ""
+	versioning, previous := &Versioning{ID: reader.Text(), ClockError: int64(reader.Uvarint())}, ""
+	flags := reader.Int(completesNoSlideFlag | dateErrorFlag)
+	if versioning.CompletesNoSlide = flags&completesNoSlideFlag != 0; flags&dateErrorFlag != 0 {
+		versioning.DateError = int64(reader.Uvarint())
+	}
 	versioning.Holders = codec.ReadSlice(reader, func(reader *wire.Reader) string {
 		previous = reader.Key(previous)
 		return previous
@@ -117,6 +130,12 @@ func (o *WriteOperation) IsRestore() bool {
 	return o.Versioning != nil && len(o.Versioning.Holders) > 0
 }
 
+// newVersion returns a version with the times of the write, which has a Versioning.
+func (o *WriteOperation) newVersion(kind tileindex.VersionKind) tileindex.Version {
+	changedAt, dateError := o.ModifiedAt-o.Versioning.ClockError, o.Versioning.DateError
+	return tileindex.Version{Kind: kind, ChangedAt: changedAt, LatestAt: max(o.ModifiedAt, changedAt+dateError), DateError: dateError}
+}
+
 func (v *Versioning) getVersionID(index int) string {
 	return v.ID + tileindex.NewVersionID(uint64(index))
 }
@@ -127,7 +146,7 @@ func (o *WriteOperation) requestVersions(update *tileindex.Update) {
 	requestBlocks(update, v.RestoredBlocks)
 	v.versions, v.holders = make([]*tileindex.Record, len(o.Mutations)), make([]*tileindex.Record, len(v.Holders))
 	for index := range o.Mutations {
-		if o.IsInsert && !o.Mutations[index].IsBackdated && v.ClockError == 0 {
+		if o.IsInsert && !o.Mutations[index].IsBackdated && v.ClockError == 0 && v.DateError == 0 {
 			continue
 		}
 		key := tile.NewRoutingKey(o.Bucket, o.Mutations[index].Key)
@@ -165,16 +184,16 @@ func (e versionEffects) addVersion(index int) {
 	}
 	mutation, target, added := &o.Mutations[index], o.Records[index], o.Versioning.versions[index]
 	isPut := mutation.Kind == protocol.MutationPut
-	changedAt, nextModifiedAt := o.ModifiedAt-o.Versioning.ClockError, mutation.GetModifiedAt(o.ModifiedAt)
+	added.Version = o.newVersion(tileindex.VersionTile)
+	changedAt, nextModifiedAt := added.Version.ChangedAt, mutation.GetModifiedAt(o.ModifiedAt)
 	if o.IsRestore() {
 		nextModifiedAt = mutation.Info.ModifiedAt
 	}
-	added.Version = tileindex.Version{Kind: tileindex.VersionTile, ChangedAt: changedAt, LatestAt: o.ModifiedAt}
 	if mutation.Kind != protocol.MutationDelete && nextModifiedAt > changedAt {
-		added.Version.LatestAt, added.Version.IsNextPostdated = max(o.ModifiedAt, nextModifiedAt), true
+		added.Version.LatestAt, added.Version.IsNextPostdated = max(added.Version.LatestAt, nextModifiedAt), true
 	}
 	switch {
-	case !target.Exists && isPut && nextModifiedAt != changedAt:
+	case !target.Exists && isPut && (nextModifiedAt != changedAt || added.Version.DateError > 0):
 		added.Version.Kind = tileindex.VersionAbsent
 	case !target.Exists:
 		return
@@ -182,7 +201,7 @@ func (e versionEffects) addVersion(index int) {
 		added.Entry = target.Entry
 		convertToAlias(added, o.Versioning.getVersionID(index))
 	case target.Entry.IsIndexed():
-		// The leader expands each tile whose details are not lost.
+		// Only a leader of version 3 changes a tile that it could not expand.
 		added.Entry.Info = tile.Info{Size: target.Entry.Info.Size, ModifiedAt: target.Entry.GetOldestAt()}
 	default:
 		if added.Entry = target.Entry; added.Entry.Location.IsStaged() {

@@ -12,6 +12,8 @@ type PastRecords struct {
 	asOf int64
 	// previous is the last change through asOf.
 	previous Version
+	// isUndecided means that a change may have been on either side of asOf.
+	isUndecided bool
 }
 
 // FindPastRecords returns those of the key of live at the Unix milliseconds asOf. Each change after asOf must have
@@ -19,10 +21,12 @@ type PastRecords struct {
 func (r *Reader) FindPastRecords(live *Record, asOf int64) PastRecords {
 	past, contentAfter := PastRecords{First: live, Holder: live, asOf: asOf}, ""
 	for version := range r.VisitVersions(tile.GetKeyRange(live.Key)) {
-		if version.Version.ChangedAt <= asOf {
+		if !version.Version.MayFollow(asOf) {
 			past, contentAfter = PastRecords{First: live, Holder: live, asOf: asOf, previous: version.Version}, ""
 			continue
 		}
+		// A change that follows one from after asOf is after it too.
+		past.isUndecided = past.isUndecided || past.First == live && version.Version.isUndecidedAt(asOf)
 		if past.IsHolderLast = false; version.Version.Kind == VersionGap && (past.First != live || asOf < version.Version.AbsentSince) {
 			continue
 		}
@@ -38,6 +42,11 @@ func (r *Reader) FindPastRecords(live *Record, asOf int64) PastRecords {
 	return past
 }
 
+// IsDeleteBefore reports whether the change has left its key without a tile. next is the key's next version, or else its live record.
+func (v Version) IsDeleteBefore(next *Record) bool {
+	return !next.Exists || next.Version.Kind == VersionAbsent || next.Version.Kind == VersionGap || next.Entry.GetOldestAt() > v.LatestAt
+}
+
 // PastState is the state that a key had at some time.
 type PastState struct {
 	// Exists is false if the key had no tile. Info is then zero.
@@ -49,24 +58,28 @@ type PastState struct {
 	Location Location
 	// IsLost means that no record has the content.
 	IsLost bool
+	// IsUnknown means that the other fields may be wrong.
+	IsUnknown bool
 }
 
-// ResolveState takes a Holder that is still indexed for one whose details are lost.
-func (p *PastRecords) ResolveState() PastState {
+// ResolveState takes a record that is still indexed for one whose details are unreadable. A ModifiedAt up to undatedThrough may be
+// only an upper bound, and no change has happened after latestTime. Both are in Unix milliseconds.
+func (p *PastRecords) ResolveState(undatedThrough, latestTime int64) PastState {
 	first, holder := p.First, p.Holder
-	// Only the put of a new key leaves no version, and ModifiedAt is then its time.
-	modifiedAt := first.Entry.Info.ModifiedAt
-	if first.IsVersion() {
-		modifiedAt = first.Entry.GetOldestAt()
+	if p.isUndecided {
+		return PastState{IsUnknown: true}
 	}
-	isCreatedLater := modifiedAt > p.asOf && (!p.previous.IsNextPostdated || modifiedAt > p.previous.LatestAt)
-	if !first.Exists || first.Version.Kind == VersionAbsent || first.Version.Kind == VersionGap || isCreatedLater {
+	if !first.Exists || first.Version.Kind == VersionAbsent || first.Version.Kind == VersionGap {
 		return PastState{}
 	}
-	past := PastState{Exists: true, Info: holder.Entry.Info}
+	// Only the put of a new key leaves no version, and ModifiedAt is then its time. Any other one with such a time precedes the period.
+	modifiedAt := first.Entry.Info.ModifiedAt
+	if modifiedAt > p.asOf && modifiedAt <= latestTime && (!p.previous.IsNextPostdated || modifiedAt > p.previous.LatestAt) {
+		return PastState{IsUnknown: first.Entry.GetOldestAt() <= p.asOf || modifiedAt <= undatedThrough}
+	}
+	past := PastState{Exists: true, Info: holder.Entry.Info, IsUnknown: holder.IsVersion() && holder.Entry.IsIndexed()}
 	past.Info.ModifiedAt, past.Info.Attributes = modifiedAt, first.Entry.Info.Attributes
-	past.IsLost = holder != first && (!holder.Exists || holder.Version.Kind == VersionAbsent) ||
-		holder.IsVersion() && (holder.Entry.IsLost() || holder.Entry.IsIndexed())
+	past.IsLost = holder != first && (!holder.Exists || holder.Version.Kind == VersionAbsent) || holder.IsVersion() && holder.Entry.IsLost()
 	if holder.IsVersion() {
 		past.Holder, past.Location = holder.Key, holder.Entry.Location
 	}

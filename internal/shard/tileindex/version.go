@@ -38,6 +38,9 @@ type Version struct {
 	// ChangedAt is the likely time of the change, and LatestAt an upper bound, from which the undelete period counts.
 	// They are in Unix milliseconds, and differ only if clocks disagree.
 	ChangedAt, LatestAt int64
+	// DateError is the milliseconds by which the change may be after ChangedAt and AbsentSince, because no clocks
+	// could be told to be right. It needs feature level 4.
+	DateError int64
 	// IsNextPostdated means that the change has left a tile whose ModifiedAt is after ChangedAt, up to LatestAt.
 	IsNextPostdated bool
 	// ContentAfter is set for a VersionAlias. It is the ID of the change after which the live tile had the content.
@@ -58,9 +61,17 @@ func NewVersionID(numbers ...uint64) string {
 	return string(id)
 }
 
+// The flags of a stored version.
+const postdatedFlag, dateErrorFlag = 1, 2
+
 func (v Version) append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, byte(v.Kind)), v.ChangedAt), v.LatestAt-v.ChangedAt)
-	if buffer = wire.AppendBytes(wire.AppendBool(buffer, v.IsNextPostdated), v.ContentAfter); v.Kind == VersionGap {
+	buffer = wire.AppendBool(buffer, v.IsNextPostdated)
+	if v.DateError > 0 {
+		buffer[len(buffer)-1] |= dateErrorFlag
+		buffer = wire.AppendUvarint(buffer, v.DateError)
+	}
+	if buffer = wire.AppendBytes(buffer, v.ContentAfter); v.Kind == VersionGap {
 		buffer = wire.AppendUvarint(buffer, v.AbsentSince)
 	}
 	return buffer
@@ -69,14 +80,26 @@ func (v Version) append(buffer []byte) []byte {
 func readVersion(reader *wire.Reader) Version {
 	version := Version{Kind: VersionKind(reader.Int(int(VersionGap))), ChangedAt: int64(reader.Uvarint())}
 	version.LatestAt = version.ChangedAt + int64(reader.Uvarint())
-	version.IsNextPostdated, version.ContentAfter = reader.Bool(), reader.Text()
-	if version.Kind == VersionGap {
+	flags := reader.Int(postdatedFlag | dateErrorFlag)
+	if version.IsNextPostdated = flags&postdatedFlag != 0; flags&dateErrorFlag != 0 {
+		version.DateError = int64(reader.Uvarint())
+	}
+	if version.ContentAfter = reader.Text(); version.Kind == VersionGap {
 		version.AbsentSince = int64(reader.Uvarint())
 	}
 	if version.Kind == 0 {
 		reader.Fail()
 	}
 	return version
+}
+
+// MayFollow reports whether the change may be after the Unix milliseconds asOf.
+func (v Version) MayFollow(asOf int64) bool { return v.ChangedAt+v.DateError > asOf }
+
+// isUndecidedAt reports whether a change of the version may be on either side of asOf.
+func (v Version) isUndecidedAt(asOf int64) bool {
+	changedAt := v.GetLastChangeAt(asOf)
+	return changedAt != 0 && changedAt+v.DateError > asOf
 }
 
 // GetLastChangeAt returns the time of the version's last change through asOf, or 0.

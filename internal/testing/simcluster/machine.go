@@ -31,7 +31,9 @@ type Machine struct {
 	AttachedDisks []*device.MemoryDisk
 	// IsFirstDiskDraining applies from the next start or reload.
 	IsFirstDiskDraining bool
-	Process             *sim.Process
+	// AreDisksUnmounted takes the capacity disks out of service, from the next start or reload.
+	AreDisksUnmounted bool
+	Process           *sim.Process
 	// Node is nil until the process serves.
 	Node *node.Node
 	// Failure is the last error that stopped the node.
@@ -138,7 +140,7 @@ func (m *Machine) AttachCapacityDisks() (disks []node.CapacityDisk) {
 		}
 		disks = append(disks, node.CapacityDisk{DiskConfig: chunkstore.DiskConfig{
 			Disk: m.attachDisk(disk, StepCapacityWrite, StepCapacitySync), FileName: CapacityFileName, Path: strconv.Itoa(index),
-			Size: m.cluster.options.CapacitySize, MayFormat: true, IsDraining: index == 0 && m.IsFirstDiskDraining,
+			Size: m.cluster.options.CapacitySize, MayFormat: true, IsDraining: index == 0 && m.IsFirstDiskDraining, IsOffline: m.AreDisksUnmounted,
 		}})
 	}
 	return disks

@@ -29,6 +29,7 @@ func (n *round) stepManyClocks(*simcluster.Machine) {
 	offset := choose(n.random, 55*time.Minute, 400*day) * choose[time.Duration](n.random, -1, 1)
 	n.logEvent("offset the clocks of %v by %v", listAddresses(stepped), offset)
 	setClockOffsets(stepped, offset)
+	n.countWrongClocks()
 	if n.drawBool(0.3) {
 		n.cutPowerEverywhere(nil)
 	}

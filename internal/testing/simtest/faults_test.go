@@ -129,8 +129,8 @@ func (r *trial) runRound(faults []fault, callers []*caller) {
 		injected := choose(r.random, n.faults...)
 		r.logEvent("%s, target %s", injected.name, target.Address)
 		r.coverage["injected a fault"]++
-		r.mayMisdateChanges = r.mayMisdateChanges || isMisdatingFault(injected)
 		injected.inject(n, target)
+		r.countWrongClocks()
 	}
 	r.Sleep(r.drawDuration(maxFaultDuration))
 	n.healAll()

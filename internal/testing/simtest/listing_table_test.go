@@ -104,6 +104,11 @@ func TestTilesThatLoseTheirPageAndTheirSegmentAreListedAsUnreadable(t *testing.T
 		if listed := s.listUnreadable(); len(failedKeys) == 0 || len(failedKeys) > 10 || !slices.Equal(listed, failedKeys) {
 			s.Fatalf("the reads of %q fail, and %q are listed as unreadable", failedKeys, listed)
 		}
+		// Only a salvage tells a destroyed table from an absent one.
+		if _, err := s.client.List(background, simcluster.Bucket, client.ListOptions{}); !strings.Contains(fmt.Sprint(err), "--salvage") {
+			s.Fatalf("a listing before the salvage returned %v, expected an error that names it", err)
+		}
+		s.Require(getError(s.salvageTiles()))
 		page, err := s.client.List(background, simcluster.Bucket, client.ListOptions{})
 		if err != nil || len(page.Tiles) != indexedTileCount {
 			s.Fatalf("a listing has %d of %d tiles, and the error %v", len(page.Tiles), indexedTileCount, err)

@@ -83,10 +83,10 @@ func (h *slideHistory) getSlideKey() tile.RoutingKey {
 	return tile.NewRoutingKey(undeleteBucket, h.name+"_files/12/0_0")
 }
 
-// listLostKeys returns the sorted keys that a restore of the whole bucket as of asOf would report as lost.
-func listLostKeys(sender *client.Client, bucket string, asOf time.Time) (keys []string, err error) {
+// listPlannedKeys returns the sorted keys that a restore of the whole bucket as of asOf would report with action.
+func listPlannedKeys(sender *client.Client, bucket string, asOf time.Time, action protocol.RestoreAction) (keys []string, err error) {
 	_, err = sender.PlanRestore(background, bucket, client.Selection{}, asOf, func(change client.RestoreChange) {
-		if change.Action == protocol.RestoreLost {
+		if change.Action == action {
 			keys = append(keys, change.Key)
 		}
 	})
@@ -108,7 +108,7 @@ func TestUnreadableListsRetainedTiles(t *testing.T) {
 		}
 		startIfStopped(h.Machines...)
 		h.Sleep(30 * time.Second)
-		lostKeys, err := listLostKeys(h.sender.client, undeleteBucket, intact.takenAt)
+		lostKeys, err := listPlannedKeys(h.sender.client, undeleteBucket, intact.takenAt, protocol.RestoreLost)
 		if h.Require(err); len(lostKeys) == 0 {
 			h.Fatalf("none of the keys %q is lost", slices.Sorted(maps.Keys(intact.tiles)))
 		}

@@ -19,6 +19,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/testing/faulttest/history"
+	"stripeseal/internal/testing/simcluster"
 )
 
 const (
@@ -54,6 +55,8 @@ type slideHistory struct {
 	// contentStarts has all written contents, which the purge of the main bucket does not erase.
 	contentStarts map[history.Value]contentStart
 	writtenBytes  int
+	// purgedAt is the end of the last purge of the name.
+	purgedAt time.Time
 }
 
 // restoreWorkload changes and restores slides of a bucket with an undelete period.
@@ -219,10 +222,10 @@ func (h *slideHistory) runStep(ctx context.Context) {
 		h.deletePrefix(ctx, h.name+choose(h.random, "_files/", "_files/1/", "/"))
 	case draw < 58 && h.name == "case-1":
 		// A canceled purge may still run. The delayed requests of a finished one must erase no later version.
-		h.snapshots = nil
 		h.repeatCall(background, func(ctx context.Context) error {
 			return getError(h.sender.client.PurgeName(ctx, undeleteBucket, h.name))
 		})
+		h.purgedAt = h.Main.WallTime()
 		h.coverage["purged retained tiles"]++
 	case draw < 68:
 		h.deleteIdleSlide(ctx)
@@ -241,21 +244,29 @@ func (h *slideHistory) takeSnapshot() {
 	sched.Sleep(h.sender.process, snapshotMargin)
 }
 
+// restoreSnapshot requires that each key gets its state of snapshot, or stays as it is and is counted. That needs a purge or a wrong clock.
 func (h *slideHistory) restoreSnapshot(ctx context.Context, snapshot slideSnapshot) {
 	selection := choose(h.random, client.Selection{Prefix: h.name}, client.Selection{Prefix: h.name + "_files/1", IsPartial: true})
-	isExpired, attemptCount := false, 0
+	isExpired, isPurged, attemptCount := false, snapshot.takenAt.Before(h.purgedAt), 0
 	var counts client.RestoreCounts
 	h.repeatCall(ctx, func(ctx context.Context) (err error) {
 		attemptCount++
 		counts, err = h.sender.client.Restore(ctx, undeleteBucket, selection, snapshot.takenAt)
 		isOld := h.Main.WallTime().Sub(snapshot.takenAt) > h.period-snapshotMargin
-		if isExpired = errors.Is(err, client.ErrInvalid) && isOld; isExpired || h.mayMisdateChanges {
+		if isExpired = errors.Is(err, client.ErrInvalid) && isOld; isExpired || h.maxWrongClockCount > maxWrongClockCount {
 			return nil
+		}
+		// The contents and details that a fault has made unreadable return.
+		if err == nil && (counts.UnknownCount > 0 && !isPurged && h.maxWrongClockCount == 0 || counts.LostCount > 0 && h.hasUnmountedDisks) {
+			if h.coverage["injected a fault"] == 0 {
+				h.Fatalf("without a fault, the restore of %+v as of %v has the counts %+v", selection, snapshot.takenAt, counts)
+			}
+			return fmt.Errorf("the restore has the counts %+v", counts)
 		}
 		return err
 	})
-	if h.mayMisdateChanges {
-		h.deleteAll() // The model cannot tell which state the restore has chosen.
+	if h.maxWrongClockCount > maxWrongClockCount {
+		h.deleteAll() // Most clocks have been wrong, so the cluster time was not the model's.
 		return
 	}
 	if isExpired {
@@ -268,27 +279,52 @@ func (h *slideHistory) restoreSnapshot(ctx context.Context, snapshot slideSnapsh
 	if counts.DeniedCount+counts.LostCount > 0 {
 		h.Fatalf("the restore of %+v as of %v has the counts %+v", selection, snapshot.takenAt, counts)
 	}
-	maps.DeleteFunc(h.tiles, func(key string, _ modelTile) bool { return selection.Contains(key) })
-	for key, restored := range snapshot.tiles {
-		if selection.Contains(key) {
-			h.tiles[key] = restored
-		}
+	if keptCount := h.applyRestore(selection, snapshot, isPurged); keptCount > counts.UnknownCount {
+		h.Fatalf("the restore of %+v as of %v has left %d keys in another state, but has the counts %+v", selection, snapshot.takenAt, keptCount, counts)
 	}
+	h.coverage["restore left an unknown key"] += counts.UnknownCount
 	h.logEvent("restored %+v as of %v: %+v", selection, snapshot.takenAt, counts)
 	h.coverage["restored a tile"] += counts.RestoredCount
 	h.coverage["restore deleted a tile"] += counts.DeletedCount
 	h.verifyTiles()
 }
 
-// verifyTiles compares the listing and the contents with the model, and adds the missing times to that.
-func (h *slideHistory) verifyTiles() {
+// applyRestore gives the selected keys of the model their state of snapshot, if the listing has that. It returns the number of
+// the others, which verifyTiles then requires to be unchanged. With isPurged, that omits the absent ones, of which no record may be left.
+func (h *slideHistory) applyRestore(selection client.Selection, snapshot slideSnapshot, isPurged bool) (keptCount int) {
+	listed, keys := map[string]client.Info{}, slices.Concat(slices.Collect(maps.Keys(h.tiles)), slices.Collect(maps.Keys(snapshot.tiles)))
+	for _, info := range h.listTiles() {
+		listed[info.Key] = info
+	}
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		info, exists := listed[key]
+		switch past, existed := snapshot.tiles[key]; {
+		case !selection.Contains(key):
+		case !exists && !existed:
+			delete(h.tiles, key)
+		case exists && existed && info.ModifiedAt.Equal(past.modifiedAt) && info.Attributes.Metadata["note"] == past.note:
+			h.tiles[key] = past
+		case exists || !isPurged:
+			keptCount++
+		}
+	}
+	return keptCount
+}
+
+func (h *slideHistory) listTiles() []client.Info {
 	var page client.ListPage
 	h.repeatCall(background, func(ctx context.Context) (err error) {
 		page, err = h.sender.client.List(ctx, undeleteBucket, client.ListOptions{Prefix: h.name, Limit: math.MaxInt32})
 		return err
 	})
+	return page.Tiles
+}
+
+// verifyTiles compares the listing and the contents with the model, and adds the missing times to that.
+func (h *slideHistory) verifyTiles() {
 	var keys, smallKeys []string
-	for _, info := range page.Tiles {
+	for _, info := range h.listTiles() {
 		if !tile.Scope(h.name).Contains(info.Key) {
 			continue
 		}
@@ -357,10 +393,34 @@ func (w *restoreWorkload) verifyRestores() {
 	w.waitUntil(func() error { return w.observer.client.DeleteBucket(background, undeleteBucket) })
 }
 
-// isMisdatingFault reports whether a fault can make a leader date a change more than snapshotMargin off. Two wrong
-// clocks can be the majority of those that a leader reaches.
-func isMisdatingFault(candidate fault) bool {
-	return slices.Contains([]string{"clock jump", "wrong leader clock", "common clock step", "slewed clock"}, candidate.name)
+// countWrongClocks follows each change of a clock.
+func (r *trial) countWrongClocks() {
+	isRight := func(machine *simcluster.Machine) bool { return machine.Process.WallClockOffset == 0 }
+	r.maxWrongClockCount = max(r.maxWrongClockCount, len(slices.DeleteFunc(slices.Clone(r.Machines), isRight)))
+}
+
+// misadjustTwoClocks gives two machines the same wrong time, and stops a third.
+func (n *round) misadjustTwoClocks(*simcluster.Machine) {
+	offset := choose(n.random, 10*time.Minute, 400*day) * choose[time.Duration](n.random, -1, 1)
+	machines := n.chooseMachines(3)
+	setClockOffsets([]*simcluster.Machine{n.claimWrongClock(machines[0]), n.claimWrongClock(machines[1])}, offset)
+	n.crashMachine(machines[2])
+}
+
+// unmountDisks takes the capacity disks of three machines out of service, until remount is called.
+func (r *trial) unmountDisks(machines []*simcluster.Machine) (remount func()) {
+	setUnmounted := func(isUnmounted bool) {
+		for _, machine := range machines {
+			machine.AreDisksUnmounted = isUnmounted
+			machine.StartReload()
+		}
+	}
+	r.hasUnmountedDisks = true
+	setUnmounted(true)
+	return func() {
+		setUnmounted(false)
+		r.WaitUntilHealthy()
+	}
 }
 
 // TestRestoresUnderRandomFaults restores more often than TestRandomFaults.
@@ -371,14 +431,20 @@ func TestRestoresUnderRandomFaults(t *testing.T) {
 		load := &workload{trial: r, callers: []*caller{r.newCaller("caller-1:1"), r.newCaller("caller-2:1")}}
 		restores := load.startRestores(200 * time.Millisecond)
 		r.Sleep(10 * time.Second)
-		r.runRound(slices.DeleteFunc(faults, isMisdatingFault), load.callers)
+		r.hasLifecycleRules = true // At most two clocks are then wrong.
+		faults = slices.DeleteFunc(faults, func(candidate fault) bool { return candidate.name == "common clock step" })
+		r.runRound(append(faults, fault{"two wrong clocks", 8, (*round).misadjustTwoClocks}), load.callers)
+		r.Sleep(5 * time.Second)
+		remount := r.unmountDisks((&round{trial: r}).chooseMachines(3))
 		r.Sleep(10 * time.Second)
+		remount()
+		r.Sleep(5 * time.Second)
 		load.stopCallers()
 		r.Sleep(max(maxMessageDelay, r.lastDeliveryAt-r.World.Now()))
 		restores.verifyRestores()
 		r.verifyCluster()
-		r.T.Logf("%d restored tiles, %d splits, %d compactions; blocks: %d deletes, %d restores, %d copies", r.coverage["restored a tile"],
-			r.coverage["shard has split"], r.coverage["finished a job: compaction"], r.coverage["retaining blocks"],
+		r.T.Logf("%d restored tiles, %d unknown keys, %d splits, %d compactions; blocks: %d deletes, %d restores, %d copies", r.coverage["restored a tile"],
+			r.coverage["restore left an unknown key"], r.coverage["shard has split"], r.coverage["finished a job: compaction"], r.coverage["retaining blocks"],
 			r.coverage["restoring retained blocks"], r.coverage["copied retained blocks"])
 	})
 }

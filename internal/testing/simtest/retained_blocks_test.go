@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/transport/protocol"
 )
 
 // putIndexedSlide is putSlide, and waits until most tiles are in blocks.
@@ -159,7 +160,7 @@ func TestSalvageMakesRetainedBlocksRestorable(t *testing.T) {
 		h.deleteAll()
 		(&indexedSlide{trial: h.trial}).destroySegments(chunkstore.SegmentID.IsListingTable)
 		h.Sleep(2 * time.Minute)
-		lostKeys, err := listLostKeys(h.sender.client, undeleteBucket, intact.takenAt)
+		lostKeys, err := listPlannedKeys(h.sender.client, undeleteBucket, intact.takenAt, protocol.RestoreUnknown)
 		h.Require(err)
 		count, err := (&recoveryScenario{Cluster: h.Cluster}).newCommand(nil).SalvageTiles(background)
 		if err != nil || count != len(lostKeys) || count < 300 {

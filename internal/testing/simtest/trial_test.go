@@ -70,8 +70,10 @@ type trial struct {
 	backgroundPuts []*sched.Event
 	// lastDeliveryAt is when the messages with a long delay have arrived.
 	lastDeliveryAt time.Duration
-	// mayMisdateChanges is set by the first fault for which isMisdatingFault holds.
-	mayMisdateChanges bool
+	// maxWrongClockCount is the most machines whose wall clocks have been wrong at once.
+	maxWrongClockCount int
+	// hasUnmountedDisks is set by the first unmountDisks.
+	hasUnmountedDisks bool
 	// isFull means that the cluster has no space to replace a machine.
 	isFull bool
 	// With hasLifecycleRules, only the machines of wrongClocks may have a wrong clock.

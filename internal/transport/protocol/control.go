@@ -37,6 +37,8 @@ const (
 	BucketSetLifecycle BucketAction = "set_lifecycle"
 	BucketSetCORS      BucketAction = "set_cors"
 	BucketSetSettings  BucketAction = "set_settings"
+	// BucketStartUndelete tells that every shard enforces the policy of the map version KnownVersion. It needs feature level 4.
+	BucketStartUndelete BucketAction = "start_undelete"
 )
 
 // BucketSettings is a change of a bucket's settings. A nil field keeps its setting.
@@ -82,6 +84,8 @@ type BucketRequest struct {
 	ExpectedVersion uint64 `json:"fence,omitempty"`
 	// SignatureHash, unless it is 0, is equal for the copies of one S3 request.
 	SignatureHash uint32 `json:"signature_hash,omitempty"`
+	// StartsUndelete means that the sender of BucketSetSettings follows it with BucketStartUndelete.
+	StartsUndelete bool `json:"starts_undelete,omitempty"`
 	// OmitsOtherBuckets allows a response whose map has no bucket but this one.
 	OmitsOtherBuckets bool `json:"omits_other_buckets,omitempty"`
 }

@@ -48,6 +48,8 @@ type RestoreArguments struct {
 	RepeatsMarker bool `cbor:"5,keyasint,omitempty"`
 	// CompletesNoSlide restores the marker at Slice.Start without completing its slide.
 	CompletesNoSlide bool `cbor:"6,keyasint,omitempty"`
+	// AcceptsUnknown is false for a client of version 3, which gets RestoreLost in place of RestoreUnknown.
+	AcceptsUnknown bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Encode returns the request's slices.
@@ -65,7 +67,7 @@ func (r *RestoreRequest) Decode(reader *wire.Reader) {
 // RestoreAction is what a restore does with a key that differs from its past state.
 type RestoreAction string
 
-// The actions. The last two leave the key as it is.
+// The actions. The last three leave the key as it is.
 const (
 	RestorePut    RestoreAction = "restore"
 	RestoreDelete RestoreAction = "delete"
@@ -73,6 +75,8 @@ const (
 	RestoreDenied RestoreAction = "denied"
 	// RestoreLost means that the past content no longer exists.
 	RestoreLost RestoreAction = "lost"
+	// RestoreUnknown means that the past state cannot be told, or that its content cannot be read now.
+	RestoreUnknown RestoreAction = "unknown"
 )
 
 // RestoreChange is one key of a dry run.
@@ -87,12 +91,22 @@ type RestoreCounts struct {
 	DeletedCount  int `cbor:"2,keyasint,omitempty"`
 	DeniedCount   int `cbor:"3,keyasint,omitempty"`
 	LostCount     int `cbor:"4,keyasint,omitempty"`
+	UnknownCount  int `cbor:"5,keyasint,omitempty"`
+}
+
+// CountFailures returns the number of keys that stay as they are, although that may not be their past state.
+func (c RestoreCounts) CountFailures() int { return c.DeniedCount + c.LostCount + c.UnknownCount }
+
+// IsFailure reports whether RestoreCounts.CountFailures counts the action.
+func (a RestoreAction) IsFailure() bool {
+	return a == RestoreDenied || a == RestoreLost || a == RestoreUnknown
 }
 
 // Add adds other to the counts.
 func (c *RestoreCounts) Add(other RestoreCounts) {
 	c.RestoredCount, c.DeletedCount = c.RestoredCount+other.RestoredCount, c.DeletedCount+other.DeletedCount
 	c.DeniedCount, c.LostCount = c.DeniedCount+other.DeniedCount, c.LostCount+other.LostCount
+	c.UnknownCount += other.UnknownCount
 }
 
 // AddAction counts one key.
@@ -106,6 +120,8 @@ func (c *RestoreCounts) AddAction(action RestoreAction) {
 		c.DeniedCount++
 	case RestoreLost:
 		c.LostCount++
+	case RestoreUnknown:
+		c.UnknownCount++
 	}
 }
 
@@ -137,12 +153,18 @@ type RetainedSlide struct {
 	// The tiles were deleted or overwritten from FirstChangeAt to LastChangeAt, in Unix milliseconds.
 	FirstChangeAt int64 `cbor:"4,keyasint"`
 	LastChangeAt  int64 `cbor:"5,keyasint"`
+	// Changes divides these tiles, in the order of time. Beyond MaxRetainedChangeCount it omits the smallest of the earlier ones.
+	// A leader of version 3 omits all.
+	Changes []RetainedChange `cbor:"6,keyasint,omitempty"`
 }
 
 // Add adds other tiles of the same directory.
 func (s *RetainedSlide) Add(other RetainedSlide) {
 	s.TileCount, s.Bytes = s.TileCount+other.TileCount, s.Bytes+other.Bytes
 	s.FirstChangeAt, s.LastChangeAt = min(s.FirstChangeAt, other.FirstChangeAt), max(s.LastChangeAt, other.LastChangeAt)
+	for _, change := range other.Changes {
+		s.addChange(change)
+	}
 }
 
 // RetainedResponse answers rpc.MethodListRetained. The next one may continue its last slide.

@@ -1,0 +1,93 @@
+package state
+
+import (
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/storage/kv"
+)
+
+// RestoreLimit records that the index no longer tells some past states of the keys of a selection. It has only a hash
+// of the prefix, because a purge erases that. It needs feature level 4. Its times are in Unix milliseconds, or 0.
+type RestoreLimit struct {
+	Bucket string
+	HashedSelection
+	// PurgedThrough bounds the times of the changes whose versions a purge has erased.
+	PurgedThrough int64
+	// UndatedThrough bounds the ModifiedAt of the tiles that may be older than that says, without a version to tell it.
+	UndatedThrough int64
+}
+
+// HashedSelection is a tile.Selection without its name.
+type HashedSelection struct {
+	PrefixLength int
+	PrefixHash   uint32
+	IsPartial    bool
+}
+
+// HashSelection returns the hashed form of selection.
+func HashSelection(selection tile.Selection) HashedSelection {
+	return HashedSelection{len(selection.Prefix), uint32(xxh3.HashString(selection.Prefix)), selection.IsPartial}
+}
+
+// Append appends the encoding, which is also the suffix of the record's key. So a repeated operation has no effect.
+func (l RestoreLimit) Append(buffer []byte) []byte {
+	buffer = wire.AppendUint32(wire.AppendUvarint(wire.AppendBytes(buffer, l.Bucket), l.PrefixLength), l.PrefixHash)
+	return wire.AppendUvarint(wire.AppendUvarint(wire.AppendBool(buffer, l.IsPartial), l.PurgedThrough), l.UndatedThrough)
+}
+
+func readRestoreLimit(reader *wire.Reader) RestoreLimit {
+	return RestoreLimit{
+		Bucket: reader.Text(), HashedSelection: HashedSelection{reader.Int(tile.MaxKeyLength), reader.Uint32(), reader.Bool()},
+		PurgedThrough: int64(reader.Uvarint()), UndatedThrough: int64(reader.Uvarint()),
+	}
+}
+
+// MaxChangedRestoreLimitCount bounds each slice of a RestoreLimitsOperation.
+const MaxChangedRestoreLimitCount = 1024
+
+// RestoreLimitsOperation removes limits, and then adds others.
+type RestoreLimitsOperation struct {
+	Removed, Added []RestoreLimit
+}
+
+// Append implements Operation.
+func (o *RestoreLimitsOperation) Append(buffer []byte) []byte {
+	return codec.AppendSlice(codec.AppendSlice(append(buffer, restoreLimitsKind), o.Removed), o.Added)
+}
+
+func readRestoreLimitsOperation(reader *wire.Reader) *RestoreLimitsOperation {
+	return &RestoreLimitsOperation{Removed: codec.ReadSlice(reader, readRestoreLimit), Added: codec.ReadSlice(reader, readRestoreLimit)}
+}
+
+func (o *RestoreLimitsOperation) loadRecords(*tileindex.Update) {}
+
+func (o *RestoreLimitsOperation) apply(c *applyContext) WriteResult {
+	for _, limit := range o.Removed {
+		c.batch.Delete(limit.Append(codec.GetRecordKey(c.id, codec.RestoreLimitRecordKind)))
+	}
+	for _, limit := range o.Added {
+		c.batch.Set(limit.Append(codec.GetRecordKey(c.id, codec.RestoreLimitRecordKind)), []byte{codec.RecordVersion1})
+	}
+	return WriteResult{}
+}
+
+// ListRestoreLimits returns those of all buckets. It needs no lock.
+func ListRestoreLimits(v View) (limits []RestoreLimit, err error) {
+	start := codec.GetRecordKey(v.machine.id, codec.RestoreLimitRecordKind)
+	iterator, err := v.machine.store.NewIterator(kv.Span{Start: start, End: codec.GetRecordKey(v.machine.id, codec.RestoreLimitRecordKind+1)})
+	if err != nil {
+		return nil, err
+	}
+	for isValid := iterator.SeekGE(start); isValid && err == nil; isValid = iterator.Next() {
+		reader := wire.NewReader(iterator.Key()[codec.RecordKeyPrefixLength:])
+		limits = append(limits, readRestoreLimit(reader))
+		err = reader.Err()
+	}
+	return limits, errors.Join(err, iterator.Close())
+}

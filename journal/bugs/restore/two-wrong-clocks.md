@@ -1,0 +1,16 @@
+# Two wrong clocks misdated changes
+
+**Found by** a model tester, with two virtual machines 600 s ahead and a third node down. The simulation had hidden it, by ignoring every restore after any clock fault.
+
+**Showed as** a restore that deleted acknowledged tiles and revived deleted ones. With clocks a year behind, `--list` omitted slides.
+
+**Cause.** With three or four samples, the wrong pair is a majority or wins the tie, and the result was stored as exact.
+
+**Fix.** Unless three samples agree, the verified time picks the right one. It loses shutdowns, so a node adds the lag that it last saw. If it has seen none and no sample fits,
+the version gets a range (level 4), and a restore to a time within it reports the key as `unknown`.
+
+**Rejected.** A range whenever fewer than five clocks answer: one clock that is a year ahead would make those keys unknown for a year.
+A range whenever the cluster time jumps against the verified time: that cannot be told from a pause of all virtual machines, or from a shutdown.
+So three or more wrong clocks still misdate changes, and the simulation's model excuses only those runs.
+
+**Tests.** `TestTwoWrongClocksMisdateNoChange`, `TestChangesOfAnUncertainTimeAreReported`, and the clock faults of `TestRestoresUnderRandomFaults`.
