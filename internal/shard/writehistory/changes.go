@@ -80,14 +80,22 @@ type changeSearch struct {
 }
 
 func (s *changeSearch) addKey(index int, keyHash uint64) {
-	lastPut, isPutOrdered := s.addChanges(PutLog, keyHash)
-	lastTombstone, isTombstoneOrdered := s.addChanges(TombstoneLog, keyHash)
-	if isPutOrdered || isTombstoneOrdered {
+	lastPut, orderedPut := s.addChanges(PutLog, keyHash)
+	lastTombstone, orderedTombstone := s.addChanges(TombstoneLog, keyHash)
+	// An ordered change hides only the earlier ones. The other log may have summarized a later one.
+	ordered, summary := getLaterPosition(orderedPut, orderedTombstone), &s.history.summary
+	if ordered == (Position{}) {
+		s.start = summary.start
+	}
+	if slideFloor := summary.slideFloors[getSlideHash(keyHash)]; !ordered.IsAfter(slideFloor) {
+		s.summarized = getLaterPosition(s.summarized, slideFloor)
+	}
+	if ordered.IsAfter(summary.floors[PutLog]) {
 		return
 	}
-	summary := &s.history.summary
-	s.start, s.summarized = summary.start, getLaterPosition(s.summarized, summary.slideFloors[getSlideHash(keyHash)])
-	s.addDeletedPuts(lastTombstone)
+	if lastTombstone != ordered {
+		s.addDeletedPuts(lastTombstone)
+	}
 	// The index entry shows the key's last summarized put only if no later change has replaced it.
 	if s.query.Entries == nil || getLaterPosition(lastPut, lastTombstone).IsAfter(summary.floors[PutLog]) {
 		s.summarized = getLaterPosition(s.summarized, summary.floors[PutLog])
@@ -102,8 +110,9 @@ func (s *changeSearch) addDeletedPuts(tombstone Position) {
 	s.summarized = getLaterPosition(s.summarized, bound)
 }
 
-// addChanges visits the changes of a key in log, newest first, and returns the position of the newest.
-func (s *changeSearch) addChanges(log Log, keyHash uint64) (newest Position, isOrdered bool) {
+// addChanges visits the changes of a key in log, newest first, and returns the position of the newest. It
+// ends at a change that is ordered, whose position it returns too.
+func (s *changeSearch) addChanges(log Log, keyHash uint64) (newest, ordered Position) {
 	visitedCount := 0
 	for _, searched := range slices.Backward(s.history.listDetailed(log)) {
 		index := searched.getIndex()
@@ -113,18 +122,19 @@ func (s *changeSearch) addChanges(log Log, keyHash uint64) (newest Position, isO
 			visitedCount++
 			if s.query.Compare == nil || !write.Position.IsAfter(s.query.Horizon) || visitedCount > maxVisitedChangeCount {
 				s.changes = append(s.changes, change)
-				return newest, false
+				return newest, ordered
 			}
+			var isOrdered bool
 			if change.Age, isOrdered = s.query.Compare(&write.Origin); change.Age != sched.Forever {
 				s.changes = append(s.changes, change)
 			}
 			// A late write without effect is accepted without a check.
 			if isOrdered && !key.keepsEntry {
-				return newest, true
+				return newest, write.Position
 			}
 		}
 	}
-	return newest, false
+	return newest, ordered
 }
 
 // reduceChanges sorts changes, and removes each that one of the same certainty implies.
