@@ -319,7 +319,7 @@ func convertWriteOutcome(outcome protocol.Outcome, denials *[]string) error {
 		*denials = (*denials)[1:]
 		return denial(message)
 	case protocol.OutcomeUnavailable:
-		return newRefusal(ErrUnavailable, "the key has equal content, but too few nodes confirm that it is readable")
+		return newRefusal(ErrUnavailable, "too few nodes confirm the content of the key's present tile, on which the write depends")
 	case protocol.OutcomeDeferred:
 		return errWrongShard // runBatch sends the mutation again.
 	case protocol.OutcomeNotFound:

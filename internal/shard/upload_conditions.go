@@ -43,7 +43,7 @@ func dropFailedPuts(t *leadership.Term, write *state.WriteOperation, preconditio
 			*mutation = protocol.Mutation{Kind: protocol.MutationDelete, Key: mutation.Key, Protection: mutation.Protection, Retention: mutation.Retention}
 		case outcome != protocol.OutcomeOK:
 			if mutation.Kind == protocol.MutationPut {
-				*mutation = newFailingPut(mutation.Key, target)
+				*mutation = newFailingPut(mutation, target)
 			}
 		case mutation.Kind == protocol.MutationPut:
 			target.Exists, target.Entry.Info = true, mutation.Info
@@ -56,8 +56,12 @@ func dropFailedPuts(t *leadership.Term, write *state.WriteOperation, preconditio
 
 // newFailingPut returns an empty put with the outcome of any failed condition on target: not found
 // if it does not exist, and condition failed otherwise.
-func newFailingPut(key string, target *tileindex.Record) protocol.Mutation {
-	failing := protocol.Mutation{Kind: protocol.MutationPut, Key: key, Condition: protocol.ConditionMD5, ExpectedMD5: target.Entry.Info.MD5}
+func newFailingPut(failed *protocol.Mutation, target *tileindex.Record) protocol.Mutation {
+	// Nothing has read the MD5 of an indexed tile for this condition.
+	if failed.Condition == protocol.ConditionAbsent {
+		return protocol.Mutation{Kind: protocol.MutationPut, Key: failed.Key, Condition: protocol.ConditionAbsent}
+	}
+	failing := protocol.Mutation{Kind: protocol.MutationPut, Key: failed.Key, Condition: protocol.ConditionMD5, ExpectedMD5: target.Entry.Info.MD5}
 	failing.ExpectedMD5[0]++
 	return failing
 }
