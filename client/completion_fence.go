@@ -27,11 +27,12 @@ func (c *Client) commitParts(ctx context.Context, upload uploadRef, target Tile,
 	if err := c.writeInternal(ctx, upload.getPieceBucket(), rpc.MethodWrite, []Tile{{Key: upload.getMarkerKey()}}); err != nil {
 		return Info{}, err
 	}
+	// A retry, or another completion, must find this one.
+	ctx = router.ChangeWriteOptions(ctx, func(options *router.WriteOptions) { options.IsUnrepeatable = true })
 	// A local caller takes no fence after it has given up.
 	if !router.HasCaller(ctx) {
 		return c.commitUpload(ctx, upload, target)
 	}
-	ctx = router.ChangeWriteOptions(ctx, func(options *router.WriteOptions) { options.IsUnrepeatable = true })
 	var checkError error
 	info, err := c.commitUpload(router.WithFenceCheck(ctx, func() error {
 		checkError = c.checkOmittedParts(ctx, upload, parts)

@@ -37,9 +37,6 @@ type Part struct {
 
 // CreateUpload opens a multipart upload, and returns its ID. It expires 7 days after its last part.
 func (c *Client) CreateUpload(ctx context.Context, bucket, key string, attributes Attributes) (string, error) {
-	if id, err := c.findEarlierUpload(ctx, bucket, key); id != "" || err != nil {
-		return id, err
-	}
 	upload, err := c.openUpload(ctx, bucket, uploadKindMultipart, Tile{Key: key, Attributes: attributes})
 	return upload.id, err
 }
@@ -70,7 +67,26 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 	if number < 1 || number > MaxPartCount {
 		return Part{}, fmt.Errorf("%w: part number %d is outside 1 to %d", ErrInvalid, number, MaxPartCount)
 	}
-	upload, record, err := c.findMultipart(ctx, bucket, source.Key, uploadID)
+	upload, err := newMultipartRef(bucket, source.Key, uploadID)
+	if err != nil {
+		_, bucketError := c.getMapWithBucket(ctx, bucket)
+		return Part{}, cmp.Or(bucketError, err)
+	}
+	content := &pieceReader{source: source.Content, pieceSize: c.getPieceSize()}
+	commit := objectCommit{upload.getPieceBucket(), upload.getPieceKey(partRecordGroup, number), &source, content, nil}
+	var part Part
+	info, err := c.commitOnce(ctx, commit, nil, func() (_ Info, err error) {
+		part, err = c.storePart(ctx, upload, number, &source, content)
+		return Info{}, err
+	})
+	if !info.ModifiedAt.IsZero() {
+		part = Part{Number: number, Size: info.Size, MD5: info.MD5, ModifiedAt: info.ModifiedAt, Checksum: info.Attributes.Checksum}
+	}
+	return part, err
+}
+
+func (c *Client) storePart(ctx context.Context, upload uploadRef, number int, source *Object, content *pieceReader) (Part, error) {
+	_, record, err := c.findMultipart(ctx, upload.bucket, upload.key, upload.id)
 	if err != nil {
 		return Part{}, err
 	}
@@ -78,7 +94,7 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 		return Part{}, err
 	}
 	recordKey := upload.getPieceKey(partRecordGroup, number)
-	written, digest, err := c.writePiecesIfSpace(ctx, upload, source.ExpectedSize, &pieceReader{source: source.Content, pieceSize: c.getPieceSize()}, nil)
+	written, digest, err := c.writePiecesIfSpace(ctx, upload, source.ExpectedSize, content, nil)
 	var attributes Attributes
 	if err == nil {
 		attributes, err = source.finish(written.size, digest)
@@ -143,7 +159,7 @@ func (c *Client) ListParts(ctx context.Context, bucket, key, uploadID string, st
 
 // CompleteUpload makes parts the content of the key at once, and closes the upload. parts are from
 // UploadPart or ListParts. The object's MD5 is that of their MD5s, as in S3. A repeated call succeeds
-// while the key has that object.
+// while the key has that object. An upload writes its key at most once.
 func (c *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID string, parts []Part, attributes Attributes, condition Condition) (Info, error) {
 	return c.CompleteUploadAt(ctx, bucket, key, uploadID, parts, attributes, condition, time.Time{})
 }
@@ -160,7 +176,12 @@ func (c *Client) CompleteUploadAt(ctx context.Context, bucket, key, uploadID str
 	}
 	target := Tile{Key: key, Attributes: attributes, Condition: condition, MD5: &digest, ModifiedAt: modifiedAt, manifest: &manifest{uploadID: uploadID}}
 	info, err := c.storeParts(ctx, upload, target, parts, extents)
-	if errors.Is(err, ErrNoSuchUpload) || errors.Is(err, ErrConditionFailed) {
+	// A leader fails the condition of an upload's second commit.
+	hasFailedCondition := errors.Is(err, ErrConditionFailed) || errors.Is(err, ErrNotFound)
+	if hasFailedCondition && condition == (Condition{}) {
+		err = ErrNoSuchUpload
+	}
+	if errors.Is(err, ErrNoSuchUpload) || hasFailedCondition {
 		// An earlier call may have committed.
 		switch stored, headError := c.Head(ctx, bucket, key); {
 		case headError == nil && stored.IsFromUpload(uploadID) && stored.MD5 == digest:

@@ -5,7 +5,6 @@ import (
 	"crypto/md5"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"stripeseal/internal/base/tile"
@@ -32,8 +31,7 @@ type fullRefusal struct {
 }
 
 // checkObjectCondition returns the error of a condition or a protection that is known to fail now. The commit evaluates both again.
-// first is the pieces that have been read from content.
-func (c *Client) checkObjectCondition(ctx context.Context, bucket string, source *Object, content *pieceReader, first [][]byte) error {
+func (c *Client) checkObjectCondition(ctx context.Context, bucket string, source *Object) error {
 	condition, protection := source.Condition, c.findProtection(ctx, bucket, source.Key)
 	// openUpload rejects a condition with both fields.
 	if condition.IfAbsent && condition.IfMD5 != nil || condition == (Condition{}) && protection == nil {
@@ -42,38 +40,13 @@ func (c *Client) checkObjectCondition(ctx context.Context, bucket string, source
 	stored, err := c.Head(ctx, bucket, source.Key)
 	switch {
 	case errors.Is(err, ErrNotFound) && condition.IfMD5 != nil:
-		return c.qualifyFailedCondition(ctx, bucket, source.Key, content, first, ErrNotFound)
+		return ErrNotFound
 	case err == nil && (condition.IfAbsent || condition.IfMD5 != nil && *condition.IfMD5 != stored.MD5):
-		return c.qualifyFailedCondition(ctx, bucket, source.Key, content, first, ErrConditionFailed)
+		return ErrConditionFailed
 	case err == nil && source.ExpectedSize > 0 && source.ExpectedSize != stored.Size:
 		return protection
 	}
 	return nil
-}
-
-// qualifyFailedCondition returns cause, unless an earlier copy of the request of ctx may have written key. If that is
-// certain, it returns nil: the commit will then get the result of that copy.
-func (c *Client) qualifyFailedCondition(ctx context.Context, bucket, key string, content *pieceReader, first [][]byte, cause error) error {
-	var digest [md5.Size]byte
-	// A signature need not cover the content, so only the MD5 tells a late copy from another put.
-	options := router.GetWriteOptions(ctx)
-	if _, isOld := options.GetSignature(); isOld && !options.GetInvocationID().IsSet() {
-		hash := md5.New()
-		for _, piece := range first {
-			_, _ = hash.Write(piece) // A hash never fails.
-		}
-		if !content.isAtEnd {
-			if _, err := io.Copy(hash, content.source); err != nil {
-				return fmt.Errorf("read the content: %w", err)
-			}
-		}
-		digest = [md5.Size]byte(hash.Sum(nil))
-	}
-	writtenAt, err := c.FindEarlierAttempt(ctx, bucket, key, digest)
-	if err == nil && writtenAt.IsZero() {
-		return cause
-	}
-	return err
 }
 
 // findProtection returns the error of a put that would change key, or nil if none is known.

@@ -17,7 +17,7 @@ import (
 // Only the pieces at the ends of two parts exist, so the read fails if it touches any other.
 func TestRangeOfTheLargestObjectReadsOnlyItsPieces(t *testing.T) {
 	runSimulation(t, 1, func(_ *fakeCluster, client *Client, _ *simnet.Network) {
-		ctx, upload := context.Background(), uploadRef{testBucket, "key", client.newUploadID(context.Background(), uploadKindMultipart)}
+		ctx, upload := context.Background(), uploadRef{testBucket, "key", formatUploadID(time.UnixMilli(1), uploadKindMultipart, "00"+client.newGroupID())}
 		const partSize = MaxObjectSize / MaxPartCount
 		extents := make([]extent, MaxPartCount)
 		for index := range extents {
@@ -52,7 +52,7 @@ func TestRangeOfTheLargestObjectReadsOnlyItsPieces(t *testing.T) {
 
 func TestRangeReadOutlastsAnOverloadInMidStream(t *testing.T) {
 	runSimulation(t, 1, func(cluster *fakeCluster, client *Client, _ *simnet.Network) {
-		ctx, upload := context.Background(), uploadRef{testBucket, "key", client.newUploadID(context.Background(), uploadKindStream)}
+		ctx, upload := context.Background(), uploadRef{testBucket, "key", formatUploadID(time.UnixMilli(1), uploadKindStream, "00"+client.newGroupID())}
 		content := bytes.Repeat([]byte("content"), 2*RangeReadMemory/len("content"))
 		part, digest, writeError := client.writePieces(ctx, upload, &pieceReader{source: bytes.NewReader(content), pieceSize: maxPieceSize}, nil)
 		object, tableError := client.writeTable(ctx, upload, []extent{part})

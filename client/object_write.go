@@ -72,16 +72,20 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	if content.size <= c.GetMaxTileSize() {
 		return c.putSmallObject(ctx, bucket, &source, first)
 	}
-	if err := c.checkObjectCondition(ctx, bucket, &source, content, first); err != nil {
-		releasePieces(first)
-		return Info{}, err
-	}
+	commit := objectCommit{bucket, source.Key, &source, content, first}
+	return c.commitOnce(ctx, commit, c.checkObjectCondition(ctx, bucket, &source), func() (Info, error) {
+		return c.putLargeObject(ctx, bucket, &source, content, first)
+	})
+}
+
+// putLargeObject stores first and the rest of content.
+func (c *Client) putLargeObject(ctx context.Context, bucket string, source *Object, content *pieceReader, first [][]byte) (Info, error) {
 	upload, err := c.openUpload(ctx, bucket, uploadKindStream, Tile{Key: source.Key, Attributes: source.Attributes, Condition: source.Condition, ModifiedAt: source.ModifiedAt})
 	if err != nil {
 		return Info{}, err
 	}
 	finished := c.startRenewals(upload)
-	info, err := c.streamObject(ctx, upload, &source, content, first)
+	info, err := c.streamObject(ctx, upload, source, content, first)
 	finished.Set()
 	_ = c.closeUpload(context.WithoutCancel(ctx), upload) // The record expires if this fails.
 	if errors.Is(err, ErrNoSuchUpload) {

@@ -51,14 +51,9 @@ func newTooLargeError(format string, arguments ...any) error {
 
 func (c *Client) newGroupID() string { return fmt.Sprintf("%016x", c.scheduler.Random()) }
 
-// newUploadID returns an ID that sorts by its time of creation. That of an SDK's multipart upload ends with its call's.
-func (c *Client) newUploadID(ctx context.Context, kind string) string {
-	suffix := fmt.Sprintf("%02x%s", byte(c.scheduler.Random()), c.newGroupID())
-	if id := router.GetWriteOptions(ctx).GetInvocationID(); id.IsSet() && kind == uploadKindMultipart {
-		suffix = formatUploadSuffix(id)
-	}
-	milliseconds := c.scheduler.WallTime().UnixMilli() & (1<<(4*uploadTimeDigitCount) - 1)
-	return fmt.Sprintf("%0*x%s%s", uploadTimeDigitCount, milliseconds, kind, suffix)
+// formatUploadID returns an ID that sorts by its time of creation.
+func formatUploadID(createdAt time.Time, kind, suffix string) string {
+	return fmt.Sprintf("%0*x%s%s", uploadTimeDigitCount, createdAt.UnixMilli()&(1<<(4*uploadTimeDigitCount)-1), kind, suffix)
 }
 
 func getUploadKind(id string) string { return id[uploadTimeDigitCount:][:len(uploadKindStream)] }
@@ -94,9 +89,23 @@ func (c *Client) openUpload(ctx context.Context, bucket, kind string, target Til
 	if tile.IsInternalBucket(bucket) {
 		return uploadRef{}, validateBucketName(bucket)
 	}
-	upload := uploadRef{bucket, target.Key, c.newUploadID(ctx, kind)}
+	upload := uploadRef{bucket, target.Key, formatUploadID(c.scheduler.WallTime(), kind, fmt.Sprintf("%02x%s", byte(c.scheduler.Random()), c.newGroupID()))}
+	isClaimed := kind == uploadKindMultipart && router.GetWriteOptions(ctx).GetInvocationID().IsSet()
+	if isClaimed {
+		var err error
+		if upload.id, err = c.claimUploadID(ctx, bucket, target.Key); err != nil {
+			return uploadRef{}, err
+		}
+	}
 	// An overwrite would count as the removal of the record, and close the upload.
 	record := Tile{Key: upload.getRecordKey(), Attributes: target.Attributes, Condition: Condition{IfAbsent: true}, manifest: &manifest{uploadID: upload.id}}
+	if isClaimed { // The write history stops the other attempts, even after the upload is closed.
+		_, err := c.Put(ctx, upload.getRecordBucket(), record)
+		if errors.Is(err, ErrConditionFailed) {
+			err = nil
+		}
+		return upload, err
+	}
 	failed, err := c.tryInternalWrite(ctx, upload.getRecordBucket(), rpc.MethodWrite, []Tile{record})
 	unknownOutcome, err := c.retryTiles(ctx, upload.getRecordBucket(), rpc.MethodWrite, failed, err)
 	switch {

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"net"
 
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/gateway/s3"
 	"stripeseal/internal/gateway/sigv4"
 	"stripeseal/internal/monitoring/operations"
+	"stripeseal/internal/transport/rpc"
 )
 
 // startGateway serves s3_address before the node has started, so that probes get an answer. The
@@ -18,6 +21,7 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 		HasCurrentCredentials: func() bool { return p.node.Load().Agent.HasCurrentCredentials() },
 		IsCongested:           func() bool { return p.node.Load().Prober.IsCongested() },
 		HasWrongClock:         hasWrongClock,
+		GetNodeID:             func() clustermap.NodeID { return p.node.Load().Identity.NodeID },
 		OnWriteArrival:        func() { p.node.Load().Clock.RequestSamples() },
 	})
 	if p.config.S3Address != "" {
@@ -32,6 +36,9 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 		}()
 	}
 	return func(running *Node) {
+		running.config.Server.Handle(rpc.MethodQueryResponse, func(query rpc.Request) ([][]byte, error) {
+			return [][]byte{wire.AppendUvarint(nil, p.gateway.GetSettledAge(uint32(wire.NewReader(query.Body).Uvarint())))}, nil
+		})
 		p.gateway.Attach(running.Client, running.Agent)
 		p.service.Attach(operations.Node{
 			ID: running.Identity.NodeID, Maps: running.Agent, GetDeviceCounters: running.GetDeviceCounters,

@@ -72,17 +72,9 @@ func (l *leader) findManifest(sender caller, request *protocol.ManifestRequest) 
 		return nil, err
 	}
 	response := &protocol.ManifestResponse{}
-	takeManifest := func(record *tileindex.Record) bool {
-		if manifest, _ := tile.SplitManifest(record.Entry.Info.Attributes); tile.GetUploadID(manifest) == request.UploadID {
-			response.Manifest = manifest
-		}
-		return response.Manifest != nil
-	}
 	return response, l.term.ReadInRange(sender.keys, func() error {
 		return l.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
-			if !takeManifest(new(tileindex.ReadRecord(reader, key))) {
-				reader.VisitVersions(tile.GetKeyRange(key))(func(version *tileindex.Record) bool { return !takeManifest(version) })
-			}
+			response.Manifest = findUploadManifest(reader, key, request.UploadID)
 		})
 	})
 }

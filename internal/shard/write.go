@@ -104,6 +104,9 @@ func (w *tileWriter) runStages(
 	if err := w.admitWrite(sender, request, write); err != nil {
 		return none, err
 	}
+	if err := w.failSecondCommit(write); err != nil {
+		return none, err
+	}
 	if err := w.expandTargets(sender, write, pins); err != nil {
 		return none, err
 	}

@@ -48,6 +48,7 @@ type CallerTiming struct {
 	ConnectionIdleTime time.Duration
 	// The remaining fields are as in protocol.Call.
 	InvocationID protocol.InvocationID
+	Digest       protocol.RequestDigest
 	IsRetry      bool
 	ConnectionID uint64
 }

@@ -16,7 +16,7 @@ type WriteOptions struct {
 	Caller Caller
 	// Step differs between the writes of one call that may have the same key. See protocol.InvocationID.DeriveStepID.
 	Step uint64
-	// IsUnrepeatable means that a retry of the call cannot make the write again. See protocol.Call.NeedsLogEntry.
+	// IsUnrepeatable means that the write must not succeed without a log entry. See protocol.Call.NeedsLogEntry.
 	IsUnrepeatable bool
 	// Ticket is nil unless the request has one.
 	Ticket *TicketRequest
@@ -82,6 +82,14 @@ func (o WriteOptions) GetInvocationID() protocol.InvocationID {
 	return o.Caller.GetTiming().InvocationID.DeriveStepID(o.Step)
 }
 
+// GetDigest is GetInvocationID for a client that has none.
+func (o WriteOptions) GetDigest() protocol.RequestDigest {
+	if o.Caller == nil || o.Ticket != nil {
+		return protocol.RequestDigest{}
+	}
+	return o.Caller.GetTiming().Digest.DeriveStepDigest(o.Step)
+}
+
 // GetSignature describes the header signature of the request. isOld means that the request may be a late copy, as from
 // a proxy that resends writes. Both results are zero for a request without such a signature, or with a ticket.
 func (o WriteOptions) GetSignature() (hash uint32, isOld bool) {
@@ -96,5 +104,5 @@ func (o WriteOptions) GetSignature() (hash uint32, isOld bool) {
 // precedence over a condition that the first copy may have made fail.
 func (o WriteOptions) IsCopyDetectable() bool {
 	hash, isOld := o.GetSignature()
-	return isOld || hash != 0 && o.Caller.GetTiming().IsSignatureUnique || o.GetInvocationID().IsSet()
+	return isOld || hash != 0 && o.Caller.GetTiming().IsSignatureUnique || o.GetInvocationID().IsSet() || o.GetDigest().IsSet()
 }

@@ -29,12 +29,12 @@ func (w *writeState) setTrailer(node *clustermap.Node, fence fenceSample, waitin
 	trailer.ModificationLimit = w.options.ModificationLimit
 	if w.options.Caller != nil {
 		known := w.options.Caller.GetTiming()
-		trailer.Call = protocol.Call{InvocationID: w.options.GetInvocationID(), IsRetry: known.IsRetry, ConnectionID: known.ConnectionID}
-		trailer.Call.NeedsLogEntry = w.options.IsUnrepeatable && trailer.Call.InvocationID.IsSet()
+		trailer.Call = protocol.Call{InvocationID: w.options.GetInvocationID(), Digest: w.options.GetDigest(), IsRetry: known.IsRetry, ConnectionID: known.ConnectionID}
 		trailer.Signature = protocol.Signature{SignedAt: known.SignedAt, Age: known.SignatureAge, IsUnique: known.IsSignatureUnique}
 		trailer.Signature.MayHaveWaited = known.StartedAt-known.Deadline > protocol.MaxReadDelay
 		trailer.Timing.IsLate = waitingAt <= fence.receivedAt
 	}
+	trailer.Call.NeedsLogEntry = w.options.IsUnrepeatable
 	clock, err := w.readLeaderClock(node, fence.Term, trailer.MayBeAbandoned())
 	if err != nil || clock.term != fence.Term {
 		if clock.term != 0 {

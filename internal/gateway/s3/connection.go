@@ -89,6 +89,8 @@ type connection struct {
 	ctx      context.Context
 	verifier sigv4.Verifier
 	request  request
+	// lastResponse is nil unless the server's responseLog has the connection's last response.
+	lastResponse atomic.Pointer[loggedResponse]
 	// hasUnreadBody is atomic because a shutdown closes idle connections from another goroutine.
 	hasUnreadBody atomic.Bool
 
@@ -106,6 +108,7 @@ type connection struct {
 func (c *connection) Close() error {
 	c.waitCount.Add(1)
 	c.unsent.Wait() // The HTTP server takes the connection for idle after startRead.
+	c.noteClose()
 	if c.hasUnreadBody.Load() && c.SetDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 		_, _ = io.Copy(io.Discard, c.Conn)

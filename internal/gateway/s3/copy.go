@@ -77,8 +77,7 @@ func (r *request) copyTile(header string, target client.Tile) error {
 	default:
 		err = newBadRequest("InvalidRequest", "a copy onto the same key needs x-amz-metadata-directive: REPLACE")
 	}
-	isStateError := errors.Is(err, errPreconditionFailed) || errors.Is(err, client.ErrNotFound)
-	if isStateError && router.GetWriteOptions(r.connection.ctx).IsCopyDetectable() {
+	if r.mayFollowEarlierAttempt(err) {
 		info, err = r.findEarlierCopy(source, err)
 	}
 	if err != nil {

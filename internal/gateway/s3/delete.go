@@ -78,7 +78,8 @@ func (r *request) deleteTiles() error {
 		entry := document.Entries[index]
 		outcome := deleteOutcome{Key: newKeyText(entry.Key), VersionID: entry.VersionID}
 		switch {
-		case errors.Is(err, client.ErrNoSuchBucket):
+		// An SDK retries only the failure of a whole request, and a second call needs all its attempts.
+		case errors.Is(err, client.ErrNoSuchBucket), errors.Is(err, client.ErrUnknownOutcome) && r.connection.arrival.digest.IsSet():
 			return err
 		case err != nil:
 			failure := convertError(err)

@@ -31,25 +31,45 @@ func (r *request) identifyWrite() error {
 	}
 	r.connection.writeOptions = router.WriteOptions{Caller: &r.connection.callerStream, Ticket: r.ticket, IsCreateOnly: r.scope.IsCreateOnly()}
 	current := &r.connection.arrival
-	if sdkID, attempt := r.Headers.Get("amz-sdk-invocation-id"), r.Headers.Get("amz-sdk-request"); sdkID != "" {
-		current.invocationID, current.isRetry = r.deriveInvocationID(sdkID), !isFirstAttempt(attempt)
+	sdkID, attempt := r.Headers.Get("amz-sdk-invocation-id"), r.Headers.Get("amz-sdk-request")
+	profile := findRetryProfile(r.Headers.Get("user-agent"), sdkID, attempt)
+	current.isRetry = sdkID != "" && !hasAttemptField(attempt, "attempt=1")
+	if sdkID != "" && profile == nil {
+		current.invocationID = r.deriveInvocationID(sdkID)
 		current.signatureHash ^= uint32(xxh3.HashStringSeed(attempt, current.invocationID.GetShortID()))
 		return nil
 	}
 	// Without an ID, two calls in one second can have the same bytes. Behind a proxy, the second is more likely a copy.
 	isProxied := !r.exchange.Request.Header.IsHTTP11() || r.Headers.Has("via") || r.Headers.Has("x-forwarded-for")
 	current.isSignatureUnique = isProxied && current.signedAt != 0
+	switch {
+	case profile == nil:
+	case profile.maxAttemptCount == 0:
+		current.digest.Hash = r.deriveInvocationID(sdkID).GetShortID()
+	default:
+		retryDelay := profile.retryDelay
+		if isProxied {
+			retryDelay = profile.proxiedRetryDelay
+		}
+		response := r.server.responses.add(&r.connection.socket, retryDelay)
+		r.connection.lastResponse.Store(response)
+		current.digest = protocol.RequestDigest{
+			Hash: r.deriveInvocationID(profile.product).GetShortID(), MaxAttemptCount: profile.maxAttemptCount,
+			Response: protocol.ResponseID{Node: uint32(r.server.config.GetNodeID()), Number: response.number},
+		}
+		// An ID for each attempt still tells its copies from all other requests.
+		if sdkID != "" {
+			current.isSignatureUnique, current.signatureHash = current.signedAt != 0, current.signatureHash^uint32(xxh3.HashString(sdkID))
+		}
+	}
 	return nil
 }
 
-// isFirstAttempt parses amz-sdk-request, such as "attempt=1; max=3".
-func isFirstAttempt(header string) bool {
-	for field := range strings.SplitSeq(header, ";") {
-		if strings.TrimSpace(field) == "attempt=1" {
-			return true
-		}
+// identifyContent lets the digest of a put depend on its content, which its headers may not describe.
+func (r *request) identifyContent(digest *[md5.Size]byte) {
+	if current := &r.connection.arrival; current.digest.IsSet() {
+		current.digest = current.digest.DeriveStepDigest(xxh3.Hash(digest[:]))
 	}
-	return false
 }
 
 // deriveInvocationID limits an SDK's ID to one credential and one request, so that no other write can pass for its retry.
@@ -78,12 +98,19 @@ func (r *request) deriveInvocationID(sdkID string) protocol.InvocationID {
 func (e *extraction) startStep(tiles []client.Tile) context.Context {
 	current := e.request.connection
 	e.lastStep++
-	if current.writeOptions.GetInvocationID().IsSet() {
+	if current.writeOptions.GetInvocationID().IsSet() || current.writeOptions.GetDigest().IsSet() {
 		for _, tile := range tiles {
 			e.lastStep = xxh3.HashSeed(tile.Data, xxh3.HashStringSeed(tile.Key, e.lastStep))
 		}
 	}
 	return router.WithStep(current.ctx, e.lastStep)
+}
+
+var errCopyReplaced = newError(http.StatusInternalServerError, "InternalError", "an earlier attempt has made the copy, but its target has changed since")
+
+// mayFollowEarlierAttempt reports whether err says that the call has had no effect, which only the write history can confirm.
+func (r *request) mayFollowEarlierAttempt(err error) bool {
+	return err != nil && convertError(err).Status < http.StatusInternalServerError && router.GetWriteOptions(r.connection.ctx).IsCopyDetectable()
 }
 
 // findEarlierCopy returns the result of an earlier attempt of a CopyObject, or else cause, for which this one has failed.
@@ -108,20 +135,34 @@ func (r *request) findEarlierCopy(source copySource, cause error) (client.Info, 
 	case copiedAt.IsZero():
 		return stored, cause
 	case !copiedAt.Equal(stored.ModifiedAt):
-		return stored, newError(http.StatusInternalServerError, "InternalError", "an earlier attempt has made the copy, but the key has changed since")
+		return stored, errCopyReplaced
 	}
 	return stored, nil
 }
 
-// findEarlierCompletion describes the object that an earlier attempt has made of parts, or returns client.ErrNoSuchUpload.
-func (r *request) findEarlierCompletion(parts []completedPart) (client.Info, error) {
+// findEarlierPart is findEarlierCopy for UploadPartCopy.
+func (r *request) findEarlierPart(number int, cause error) (client.Part, error) {
+	copiedAt, record, err := r.server.store.FindEarlierPart(r.connection.ctx, r.bucket, r.key, r.getUploadID(), number)
+	switch {
+	case err != nil:
+		return client.Part{}, err
+	case copiedAt.IsZero():
+		return client.Part{}, cause
+	case !copiedAt.Equal(record.ModifiedAt):
+		return client.Part{}, errCopyReplaced
+	}
+	return client.Part{MD5: record.MD5, ModifiedAt: copiedAt, Checksum: record.Attributes.Checksum}, nil
+}
+
+// findEarlierCompletion describes the object that an earlier attempt has made of parts, or returns cause.
+func (r *request) findEarlierCompletion(parts []completedPart, cause error) (client.Info, error) {
 	digest, isValid := combineETags(parts)
 	if !isValid {
-		return client.Info{}, client.ErrNoSuchUpload
+		return client.Info{}, cause
 	}
 	completedAt, err := r.server.store.FindEarlierAttempt(r.connection.ctx, r.bucket, r.key, digest)
 	if err == nil && completedAt.IsZero() {
-		err = client.ErrNoSuchUpload
+		err = cause
 	}
 	return client.Info{MD5: digest, ModifiedAt: completedAt}, err
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"encoding/xml"
+	"errors"
 	"hash"
 	"io"
 	"net/http"
@@ -70,7 +71,8 @@ func (r *request) uploadPart() error {
 		return err
 	}
 	_, checksum, err := r.loadUpload()
-	if err != nil {
+	// An earlier attempt may have stored the part before the upload ended. UploadPart finds that, or repeats the error.
+	if err != nil && (!errors.Is(err, client.ErrNoSuchUpload) || !r.connection.arrival.isRetry && !r.connection.arrival.digest.IsSet()) {
 		return err
 	}
 	if source, isCopy := r.Headers.Lookup("x-amz-copy-source"); isCopy {
@@ -107,24 +109,10 @@ func (r *request) copyPart(header string, number int, algorithm *checksumAlgorit
 	if err != nil {
 		return err
 	}
-	_, info, err := r.loadSource(source, false)
-	if err != nil {
-		return err
+	part, err := r.storeCopiedPart(source, number, algorithm)
+	if r.mayFollowEarlierAttempt(err) {
+		part, err = r.findEarlierPart(number, err)
 	}
-	start, end, err := parseCopyRange(r.Headers.Get("x-amz-copy-source-range"), info.Size)
-	if err != nil {
-		return err
-	}
-	content, err := r.openSourceRange(source, &info, start, end)
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	object := client.Object{Key: r.key, Content: content, ExpectedSize: end - start}
-	if algorithm != nil {
-		addChecksum(&object, algorithm.newHash())
-	}
-	part, err := r.server.store.UploadPart(r.connection.ctx, r.bucket, r.getUploadID(), number, r.authorizeObject(object))
 	if err != nil {
 		return err
 	}
@@ -134,6 +122,27 @@ func (r *request) copyPart(header string, number int, algorithm *checksumAlgorit
 		ETag         string
 		Checksum     *checksumElement
 	}{LastModified: formatXMLTime(part.ModifiedAt), ETag: string(appendETag(nil, &part.MD5, 0)), Checksum: newChecksumElement(algorithm, part.Checksum, 0)})
+}
+
+func (r *request) storeCopiedPart(source copySource, number int, algorithm *checksumAlgorithm) (client.Part, error) {
+	_, info, err := r.loadSource(source, false)
+	if err != nil {
+		return client.Part{}, err
+	}
+	start, end, err := parseCopyRange(r.Headers.Get("x-amz-copy-source-range"), info.Size)
+	if err != nil {
+		return client.Part{}, err
+	}
+	content, err := r.openSourceRange(source, &info, start, end)
+	if err != nil {
+		return client.Part{}, err
+	}
+	defer content.Close()
+	object := client.Object{Key: r.key, Content: content, ExpectedSize: end - start}
+	if algorithm != nil {
+		addChecksum(&object, algorithm.newHash())
+	}
+	return r.server.store.UploadPart(r.connection.ctx, r.bucket, r.getUploadID(), number, r.authorizeObject(object))
 }
 
 // addChecksum makes object store the checksum of its content.

@@ -68,8 +68,8 @@ func (r *request) completeUpload() error {
 	if errors.Is(err, client.ErrNoSuchUpload) {
 		info, err = r.findCompletedUpload(document.Parts, expected, r.keepsEqualObject())
 	}
-	if errors.Is(err, client.ErrNoSuchUpload) {
-		info, err = r.findEarlierCompletion(document.Parts)
+	if r.mayFollowEarlierAttempt(err) {
+		info, err = r.findEarlierCompletion(document.Parts, err)
 	}
 	if err != nil {
 		return err

@@ -29,6 +29,7 @@ type ObjectStore interface {
 	CreateUpload(ctx context.Context, bucket, key string, attributes client.Attributes) (string, error)
 	GetUpload(ctx context.Context, bucket, key, uploadID string) (client.MultipartUpload, error)
 	UploadPart(ctx context.Context, bucket, uploadID string, number int, source client.Object) (client.Part, error)
+	FindEarlierPart(ctx context.Context, bucket, key, uploadID string, number int) (time.Time, client.Info, error)
 	ListParts(ctx context.Context, bucket, key, uploadID string, startAfter, limit int) ([]client.Part, error)
 	CompleteUpload(ctx context.Context, bucket, key, uploadID string, parts []client.Part, attributes client.Attributes, condition client.Condition) (client.Info, error)
 	AbortUpload(ctx context.Context, bucket, key, uploadID string) error

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -28,6 +29,21 @@ type sdkCall struct {
 type retryFixture struct {
 	*testing.T
 	cluster *localcluster.Cluster
+	client  *http.Client
+}
+
+func newPutCall(target, body string) sdkCall {
+	return sdkCall{method: "PUT", target: target, body: body}
+}
+
+func newDeleteCall(target string) sdkCall { return sdkCall{method: "DELETE", target: target} }
+
+// withHeader returns a copy of the call with one more header.
+func (c sdkCall) withHeader(name, value string) sdkCall {
+	headers := map[string]string{name: value}
+	maps.Copy(headers, c.headers)
+	c.headers = headers
+	return c
 }
 
 // sendAttempt returns the status, the ETag header and the body, separated by spaces. Attempt 0 has no invocation ID.
@@ -56,7 +72,7 @@ func (f retryFixture) sendAttempt(call sdkCall, attempt int) string {
 		request.Header.Set("amz-sdk-invocation-id", "shared")
 		request.Header.Set("amz-sdk-request", fmt.Sprintf("attempt=%d; max=3", attempt))
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := f.client.Do(request)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -115,13 +131,8 @@ func TestSDKRetryOfEachKindOfWriteGetsItsFirstResponse(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a cluster of processes")
 	}
-	f := retryFixture{t, clustertest.Start(t, localcluster.Options{})}
-	put := func(target, body string) sdkCall { return sdkCall{method: "PUT", target: target, body: body} }
-	remove := func(target string) sdkCall { return sdkCall{method: "DELETE", target: target} }
-	withHeader := func(call sdkCall, name, value string) sdkCall {
-		call.headers = map[string]string{name: value}
-		return call
-	}
+	f := retryFixture{t, clustertest.Start(t, localcluster.Options{}), http.DefaultClient}
+	put, remove, withHeader := newPutCall, newDeleteCall, sdkCall.withHeader
 	large, etag := strings.Repeat("x", 9<<20), fmt.Sprintf(`"%x"`, md5.Sum([]byte("old")))
 	f.requireSuccess(put("/tiles", ""), 0)
 	for _, key := range []string{"match", "source", "batch"} {
@@ -156,4 +167,8 @@ func TestSDKRetryOfEachKindOfWriteGetsItsFirstResponse(t *testing.T) {
 	f.checkRetry(put("/second", ""), remove("/second"), "/second")
 	f.requireSuccess(put("/second", ""), 0)
 	f.checkRetry(remove("/second"), put("/second", ""), "/second")
+
+	f.checkRetriesAfterLaterRefusals()
+	f.checkForkedCalls()
+	f.checkUnmarkedCalls()
 }

@@ -96,6 +96,8 @@ type Config struct {
 	HasCurrentCredentials func() bool
 	// OnWriteArrival, unless nil, is called once the headers of a write are authenticated. It must not block.
 	OnWriteArrival func()
+	// GetNodeID, unless nil, returns the node whose rpc.MethodQueryResponse reaches this server. It is called after Attach.
+	GetNodeID func() clustermap.NodeID
 	// TLS, if not nil, makes the server accept only TLS.
 	TLS *tls.Config
 	// Domains enables host addressing: BUCKET.DOMAIN selects a bucket. localhost is always included.
@@ -135,6 +137,7 @@ type Server struct {
 	// attached is set once store and credentials may be used.
 	attached       sched.Event
 	requestCounts  requestCounts
+	responses      responseLog
 	isShuttingDown atomic.Bool
 }
 
@@ -154,6 +157,9 @@ func NewServer(config Config) *Server {
 	}
 	if config.HasCurrentCredentials == nil {
 		config.HasCurrentCredentials = func() bool { return true }
+	}
+	if config.GetNodeID == nil {
+		config.GetNodeID = func() clustermap.NodeID { return 0 }
 	}
 	if config.ExtraHandler == nil {
 		config.ExtraHandler = http.NotFoundHandler()
@@ -231,6 +237,7 @@ func (s *Server) handleRequest(exchange *fasthttp.RequestCtx) {
 	if s.isShuttingDown.Load() {
 		exchange.SetConnectionClose()
 	}
+	current.connection.noteAnswer(exchange)
 	// This also makes the HTTP server flush the response, which a pipelined request's probe must follow.
 	_ = exchange.SetWriteDeadline(time.Now().Add(s.config.Timeout)) // The write reports a closed socket.
 }
@@ -277,6 +284,7 @@ func (r *request) runStep(exchange *fasthttp.RequestCtx, step func(*request) err
 
 // prepare does everything that needs only the headers, and sets r.operation.
 func (r *request) prepare() error {
+	r.connection.confirmResponse()
 	// The first byte may be a line break that an earlier call has left, so only the last read shows that the call has begun.
 	r.connection.arrival.readAt = r.connection.socket.lastArrival.readAt
 	r.connection.hasUnreadBody.Store(hasBody(&r.exchange.Request.Header))

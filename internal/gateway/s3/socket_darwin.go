@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// tcpEstablished is TCPS_ESTABLISHED of netinet/tcp_fsm.h.
-const tcpEstablished = 4
+// These are TCPS_ESTABLISHED and TCPS_CLOSE_WAIT of netinet/tcp_fsm.h.
+const tcpEstablished, tcpCloseWait = 4, 5
 
 func getSocketState(descriptor int) socketState {
 	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
@@ -19,6 +19,15 @@ func getSocketState(descriptor int) socketState {
 	default:
 		return socketAcknowledged
 	}
+}
+
+// getOutputState also describes a socket that has received a FIN.
+func getOutputState(descriptor int) (isReset, isAcknowledged bool) {
+	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	if err != nil {
+		return true, false
+	}
+	return info.State != tcpEstablished && info.State != tcpCloseWait, info.Snd_sbbytes == 0
 }
 
 // getTimeSinceSend returns 0, because macOS does not report it.

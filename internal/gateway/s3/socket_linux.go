@@ -26,6 +26,12 @@ func getSocketState(descriptor int) socketState {
 	}
 }
 
+// getOutputState also describes a socket that has received a FIN. A peer that closes with unread input sends a reset instead.
+func getOutputState(descriptor int) (isReset, isAcknowledged bool) {
+	info := getTCPInfo(descriptor)
+	return info.State != unix.BPF_TCP_ESTABLISHED && info.State != unix.BPF_TCP_CLOSE_WAIT, info.Unacked == 0 && info.Notsent_bytes == 0
+}
+
 // maxKernelTick is the longest unit in which Linux counts the times of a connection.
 const maxKernelTick = 10 * time.Millisecond
 

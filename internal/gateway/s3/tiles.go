@@ -99,6 +99,7 @@ func (r *request) putTile() (err error) {
 		return err
 	}
 	tile.MD5 = r.body.md5
+	r.identifyContent(tile.MD5)
 	if r.body.algorithm != nil {
 		tile.Attributes.ChecksumAlgorithm, tile.Attributes.Checksum = r.body.algorithm.name, r.body.checksum
 	}

@@ -13,7 +13,9 @@ import (
 
 // An SDK or a proxy that loses a response sends its request again, and the caller sees only the answer to that copy.
 //
-//   - A copy with a known protocol.InvocationID gets the result of the first one.
+//   - A copy with a known protocol.InvocationID gets the result of the first one. An ID alone is no evidence of a copy,
+//     because a forked process can repeat it: a first attempt that is signed after the recorded one is a new call.
+//   - A request with a known protocol.RequestDigest gets errPossibleCopy if it may be a retry. See digests.go.
 //   - Any other request that may be a copy gets an answer that means "no effect" only if the history is complete, and has
 //     no change by the same signature or ticket. Otherwise it gets errPossibleCopy.
 
@@ -38,10 +40,18 @@ func (o *Orderer) findCopies(write *Write) []writehistory.Copy {
 // write may be applied. A key that no attempt has reached has protocol.OutcomeDeferred.
 func (o *Orderer) findFirstResult(write *Write) (*state.WriteResult, error) {
 	if !write.Call.InvocationID.IsSet() {
-		return nil, o.checkCallHash(write)
+		if err := o.checkCallHash(write); err != nil {
+			return nil, err
+		}
+		return nil, o.checkDigest(write, false)
 	}
 	copies := o.findCopies(write)
-	if copies == nil {
+	for index, found := range copies {
+		if !write.Call.IsRetry && found.SignedAt != 0 && uint32(write.Signature.SignedAt) > found.SignedAt && write.HasLevel3 {
+			copies[index] = writehistory.Copy{}
+		}
+	}
+	if !slices.ContainsFunc(copies, func(found writehistory.Copy) bool { return found.IsFound }) {
 		return nil, o.checkUnknownInvocation(write)
 	}
 	result := &state.WriteResult{Outcomes: slices.Repeat([]protocol.Outcome{protocol.OutcomeDeferred}, len(copies))}
@@ -118,9 +128,19 @@ func (o *Orderer) checkNoCopy(write *Write, isHistoryComplete bool) error {
 func (o *Orderer) reviewFailure(write *Write, result state.WriteResult, cause error) (state.WriteResult, error) {
 	status := protocol.GetStatus(cause)
 	hasFailedCondition := cause == nil && len(write.Keys) == 1 && slices.ContainsFunc(result.Outcomes, protocol.Outcome.IsConditionFailure)
+	// An earlier copy may have filled the bucket or the shard, or may precede a protection.
+	isDenied := status == protocol.StatusDenied || status == protocol.StatusFull ||
+		len(write.Keys) == 1 && slices.ContainsFunc(result.Outcomes, protocol.Outcome.IsDenial)
 	var err error
+	if isDenied || hasFailedCondition {
+		err = o.checkDigest(write, true)
+	}
 	switch {
-	case len(write.Keys) == 0:
+	case len(write.Keys) == 0, err != nil:
+	case isDenied && !write.Call.HasTicket && !write.Call.InvocationID.IsSet():
+		if (write.Signature.IsUnique || write.Signature.IsOld()) && !tile.IsInternalBucket(write.Bucket) {
+			err = o.checkNoCopy(write, true)
+		}
 	case write.Call.HasTicket && status == protocol.StatusFenceExpired:
 		isComplete := !o.hasChangeAfter(write.Keys, write.Fence, writehistory.Summarized)
 		err = o.checkNoCopy(write, isComplete)

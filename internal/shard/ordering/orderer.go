@@ -42,6 +42,8 @@ type Orderer struct {
 	history *writehistory.History
 	catalog *catalog.Registry
 	running sequencer.RunningWrites
+	// digestRefusals is for checkDigest.
+	digestRefusals digestRefusals
 }
 
 // NewOrderer returns the Orderer of a term that has started.

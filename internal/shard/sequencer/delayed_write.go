@@ -94,6 +94,11 @@ func (g *WritePrecondition) GetIdentity() writehistory.Origin {
 // describeOrigin leaves the age unset.
 func (g *WritePrecondition) describeOrigin() writehistory.Origin {
 	origin := g.GetIdentity()
+	if g.Call.Digest.IsSet() {
+		origin.InvocationID = g.Call.Digest.GetLoggedID()
+	} else if origin.InvocationID.IsSet() {
+		origin.SignedAt = uint32(g.Signature.SignedAt)
+	}
 	origin.SignatureAge, origin.AgeCorrection = g.Signature.Age, g.AgeCorrection
 	// A write with a ticket is not compared with its signature, whatever the age of that.
 	origin.ConnectionID, origin.MayHaveWaited = uint32(g.Call.ConnectionID), g.Signature.MayHaveWaited || g.Call.HasTicket

@@ -15,8 +15,12 @@ type Copy struct {
 	HasInvocationID bool
 	Outcome         protocol.Outcome
 	ModifiedAt      int64
-	// IsReplaced means that the key has changed since.
+	// InvocationID and SignedAt are those of the copy's Origin.
+	InvocationID protocol.InvocationID
+	SignedAt     uint32
+	// IsReplaced means that the key may have changed since. ReplacedAt is the ModifiedAt of its last known change.
 	IsReplaced  bool
+	ReplacedAt  int64
 	contentHash uint32
 }
 
@@ -36,10 +40,10 @@ func (h *History) FindCopies(origin *Origin, keys []tile.RoutingKey) (copies []C
 	for index, key := range keys {
 		var found Copy
 		if origin.InvocationID.IsSet() {
-			found = h.findCopy(hashKey(key), origin.InvocationID.GetShortID(), origin.InvocationID)
+			found = h.findCopy(key, origin.InvocationID.GetShortID(), origin.InvocationID)
 		}
 		if !found.IsFound && origin.CallHash != 0 {
-			found = h.findCopy(hashKey(key), uint64(origin.CallHash), protocol.InvocationID{})
+			found = h.findCopy(key, uint64(origin.CallHash), protocol.InvocationID{})
 		}
 		if found.IsFound {
 			if copies == nil {
@@ -52,7 +56,8 @@ func (h *History) FindCopies(origin *Origin, keys []tile.RoutingKey) (copies []C
 }
 
 // findCopy requires the mutex.
-func (h *History) findCopy(keyHash, callID uint64, id protocol.InvocationID) Copy {
+func (h *History) findCopy(routingKey tile.RoutingKey, callID uint64, id protocol.InvocationID) Copy {
+	keyHash := hashKey(routingKey)
 	for _, log := range [...]Log{PutLog, TombstoneLog} {
 		for _, searched := range slices.Backward(h.listDetailed(log)) {
 			index := searched.getIndex()
@@ -60,14 +65,33 @@ func (h *History) findCopy(keyHash, callID uint64, id protocol.InvocationID) Cop
 			if key == nil || key.keyHash != keyHash || id.IsSet() && !id.Matches(write.InvocationID) {
 				continue
 			}
-			search := changeSearch{history: h, query: &Query{}}
-			lastPut, _ := search.addChanges(PutLog, keyHash)
-			lastTombstone, _ := search.addChanges(TombstoneLog, keyHash)
-			isReplaced := getLaterPosition(lastPut, lastTombstone).IsAfter(write.Position)
-			return Copy{true, id.IsSet(), key.outcome, write.ModifiedAt, isReplaced, write.ContentHash}
+			last := h.findLastChange(routingKey)
+			return Copy{
+				IsFound: true, HasInvocationID: id.IsSet(), Outcome: key.outcome, ModifiedAt: write.ModifiedAt,
+				InvocationID: write.InvocationID, SignedAt: write.SignedAt, contentHash: write.ContentHash,
+				IsReplaced: last.Position.IsAfter(write.Position), ReplacedAt: last.ModifiedAt,
+			}
 		}
 	}
 	return Copy{}
+}
+
+// findLastChange returns an upper bound of the position of the last change of key, and the time of its last change that
+// is known in detail. It requires the mutex.
+func (h *History) findLastChange(key tile.RoutingKey) (last Write) {
+	keyHash := hashKey(key)
+	for _, log := range [...]Log{PutLog, TombstoneLog} {
+		for _, searched := range h.listDetailed(log) {
+			index := searched.getIndex()
+			for _, hash := range [...]uint64{keyHash, NewSlideResult(key).keyHash} {
+				if _, write := index.getKey(index.numbers[hash]); write != nil && write.Position.IsAfter(last.Position) {
+					last = *write
+				}
+			}
+		}
+	}
+	last.Position = getLaterPosition(last.Position, getLaterPosition(h.summary.floors[PutLog], h.summary.slideFloors[getSlideHash(keyHash)]))
+	return last
 }
 
 // MayHaveForgotten reports whether FindCopies may miss a write with id, because it has been summarized. now is in cluster time.

@@ -34,6 +34,8 @@ type Origin struct {
 	InvocationID protocol.InvocationID
 	// CallHash is protocol.RequestID.GetCallHash, or 0 without a signature or a ticket. An InvocationID replaces it at level 3.
 	CallHash uint32
+	// SignedAt is protocol.Signature.SignedAt, or 0 if it is unknown. It is stored only without a CallHash, in that field.
+	SignedAt uint32
 	// ConnectionID is a part of protocol.Call.ConnectionID.
 	ConnectionID uint32
 	// SignatureAge is 0 if it is unknown. AgeCorrection is the part of it that the leader has added.
@@ -49,6 +51,8 @@ const (
 	hasConnectionID
 	hasAgeCorrection
 	mayHaveWaited
+	// hasSignedAt follows hasCallHash. Version 3.0 ignores it, and takes the date for a hash that no request has.
+	hasSignedAt
 )
 
 // Append appends the encoding of the origin.
@@ -62,6 +66,9 @@ func (o *Origin) Append(buffer []byte) []byte {
 	if o.CallHash != 0 {
 		buffer[flagOffset] |= hasCallHash
 		buffer = wire.AppendUint32(buffer, o.CallHash)
+	} else if o.SignedAt != 0 {
+		buffer[flagOffset] |= hasCallHash | hasSignedAt
+		buffer = wire.AppendUint32(buffer, o.SignedAt)
 	}
 	if o.ConnectionID != 0 {
 		buffer[flagOffset] |= hasConnectionID
@@ -85,7 +92,9 @@ func ReadOrigin(reader *wire.Reader) (origin Origin) {
 	if flags&hasInvocationID != 0 {
 		copy(origin.InvocationID[:], reader.Raw(len(origin.InvocationID)))
 	}
-	if flags&hasCallHash != 0 {
+	if flags&hasSignedAt != 0 {
+		origin.SignedAt = reader.Uint32()
+	} else if flags&hasCallHash != 0 {
 		origin.CallHash = reader.Uint32()
 	}
 	if flags&hasConnectionID != 0 {

@@ -57,9 +57,11 @@ type WriteTrailer struct {
 // Call identifies the call on whose behalf a gateway writes.
 type Call struct {
 	InvocationID InvocationID
+	// Digest is set only without an InvocationID. It ends the trailer, where version 3.0 ignores it.
+	Digest RequestDigest
 	// IsRetry means that the SDK may have made an earlier attempt.
 	IsRetry bool
-	// NeedsLogEntry means that a retry can succeed only by finding the write in the history, so that nothing may supersede it.
+	// NeedsLogEntry means that nothing may supersede the write, because other requests depend on finding it.
 	NeedsLogEntry bool
 	// HasTicket means that the call changes each key at most once, and that its first attempt has the fence of its ticket.
 	HasTicket bool
@@ -100,10 +102,10 @@ func (s *Signature) IsOld() bool { return s.Age > MaxFreshSignatureAge }
 func (t *WriteTrailer) MayBeAbandoned() bool { return t.Timing.IsLate || t.Signature.IsOld() }
 
 // listFlags returns the fields that are encoded as bits, from the lowest.
-func (t *WriteTrailer) listFlags(hasInvocationID *bool) [9]*bool {
+func (t *WriteTrailer) listFlags(hasInvocationID, hasDigest *bool) [10]*bool {
 	return [...]*bool{
 		hasInvocationID, &t.Call.IsRetry, &t.Call.HasTicket, &t.Timing.IsLate, &t.Timing.PrecedesTerm,
-		&t.Signature.MayHaveWaited, &t.Signature.IsUnique, &t.Call.NeedsLogEntry, &t.MayWait,
+		&t.Signature.MayHaveWaited, &t.Signature.IsUnique, &t.Call.NeedsLogEntry, &t.MayWait, hasDigest,
 	}
 }
 
@@ -112,8 +114,8 @@ func (t *WriteTrailer) Append(buffer []byte) []byte {
 	if !t.HasLevel3 && t.Purpose <= PurposeBarrier {
 		return t.appendLevel2(buffer)
 	}
-	hasInvocationID, flags := t.Call.InvocationID.IsSet(), 0
-	for bit, flag := range t.listFlags(&hasInvocationID) {
+	hasInvocationID, hasDigest, flags := t.Call.InvocationID.IsSet(), t.Call.Digest.IsSet(), 0
+	for bit, flag := range t.listFlags(&hasInvocationID, &hasDigest) {
 		if *flag {
 			flags |= 1 << bit
 		}
@@ -124,7 +126,11 @@ func (t *WriteTrailer) Append(buffer []byte) []byte {
 	}
 	buffer = appendDurations(buffer, t.Timing.Age, t.Timing.StartedAt, t.Timing.Deadline, t.Signature.Age, t.Signature.SignedAfter)
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, t.Call.ConnectionID), uint64(t.Signature.SignedAt))
-	return wire.AppendUvarint(t.TicketFence.Append(buffer), uint64(t.ModificationLimit))
+	buffer = wire.AppendUvarint(t.TicketFence.Append(buffer), uint64(t.ModificationLimit))
+	if hasDigest {
+		buffer = t.Call.Digest.append(buffer)
+	}
+	return buffer
 }
 
 // readTrailer reads what WriteTrailer.Append wrote, if anything.
@@ -137,8 +143,8 @@ func (r *WriteRequest) readTrailer(reader *wire.Reader) {
 		return
 	}
 	r.HasLevel3, r.Purpose = true, WritePurpose(reader.Int(int(PurposeFindCopy)))
-	hasInvocationID, flags := false, reader.Uvarint()
-	for bit, flag := range r.listFlags(&hasInvocationID) {
+	hasInvocationID, hasDigest, flags := false, false, reader.Uvarint()
+	for bit, flag := range r.listFlags(&hasInvocationID, &hasDigest) {
 		*flag = flags>>bit&1 != 0
 	}
 	if hasInvocationID {
@@ -147,6 +153,9 @@ func (r *WriteRequest) readTrailer(reader *wire.Reader) {
 	readDurations(reader, &r.Timing.Age, &r.Timing.StartedAt, &r.Timing.Deadline, &r.Signature.Age, &r.Signature.SignedAfter)
 	r.Call.ConnectionID, r.Signature.SignedAt = reader.Uvarint(), int64(reader.Uvarint())
 	r.TicketFence, r.ModificationLimit = ReadFence(reader), int64(reader.Uvarint())
+	if hasDigest {
+		r.Call.Digest = readRequestDigest(reader)
+	}
 }
 
 func appendDurations(buffer []byte, durations ...time.Duration) []byte {

@@ -161,6 +161,12 @@ const (
 	MethodSalvageTiles       = 186 | Public // routing keys -> the number of salvaged tiles
 )
 
+// Package s3: 310 to 319.
+const (
+	// MethodQueryResponse takes a protocol.ResponseID's Number. Its response is the result of s3.Server.GetSettledAge in nanoseconds.
+	MethodQueryResponse = Method(310)
+)
+
 // Package health: 300 to 309.
 const (
 	MethodProbePeer     = 300 | Bulk          // padding -> the node's ID, padding

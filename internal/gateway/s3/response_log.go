@@ -1,0 +1,138 @@
+package s3
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/transport/protocol"
+)
+
+const (
+	// retryTransitTime bounds the backoff and the transit of a retry, beyond its retryProfile.retryDelay.
+	retryTransitTime = 5 * time.Second
+	// maxEndedResponseCount bounds the memory of a responseLog, which drops the oldest.
+	maxEndedResponseCount = 1 << 16
+	// deliveredAge is the result of GetSettledAge for a response that has reached its caller.
+	deliveredAge = 24 * time.Hour
+)
+
+// responseLog has the responses to the writes of unmarkedProfiles that may not have reached their callers. A further
+// request on the same connection shows that a response has.
+type responseLog struct {
+	mutex sync.Mutex
+	// This process has given out the numberCount numbers from firstNumber.
+	firstNumber, numberCount uint32
+	unconfirmed              map[uint32]*loggedResponse
+	// ended has the numbers of the responses that have no connection, oldest first.
+	ended []uint32
+}
+
+// loggedResponse is guarded by the mutex of its responseLog.
+type loggedResponse struct {
+	number     uint32
+	retryDelay time.Duration
+	// socket is nil once the response has ended. answeredAt is 0 while its handler runs.
+	socket     *callerSocket
+	answeredAt time.Duration
+	// isFinal means that the gateway closes the connection after the response.
+	isFinal bool
+	// The caller counts as waiting until settledAt, and its retry arrives before expiresAt.
+	settledAt, expiresAt time.Duration
+}
+
+func (l *responseLog) add(socket *callerSocket, retryDelay time.Duration) *loggedResponse {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.unconfirmed == nil {
+		l.unconfirmed, l.firstNumber = map[uint32]*loggedResponse{}, uint32(sched.Real{}.Random())
+	}
+	added := &loggedResponse{number: l.firstNumber + l.numberCount, retryDelay: retryDelay, socket: socket}
+	l.unconfirmed[added.number] = added
+	l.numberCount++
+	return added
+}
+
+// endResponse requires the mutex.
+func (l *responseLog) endResponse(response *loggedResponse, retryDelay time.Duration) {
+	now := sched.Real{}.Now()
+	response.socket, response.settledAt, response.expiresAt = nil, now+retryDelay, now+retryDelay+retryTransitTime
+	l.ended = append(l.ended, response.number)
+	for len(l.ended) > maxEndedResponseCount || l.unconfirmed[l.ended[0]].expiresAt < now {
+		delete(l.unconfirmed, l.ended[0])
+		l.ended = l.ended[1:]
+	}
+}
+
+// updateResponse passes the connection's last response to update, unless that has ended. It forgets one that does.
+func (c *connection) updateResponse(update func(*responseLog, *loggedResponse)) {
+	log := &c.request.server.responses
+	if response := c.lastResponse.Load(); response != nil {
+		log.mutex.Lock()
+		defer log.mutex.Unlock()
+		if response.socket != nil {
+			update(log, response)
+		}
+		if response.socket == nil {
+			c.lastResponse.CompareAndSwap(response, nil)
+		}
+	}
+}
+
+// noteAnswer follows the handler of a request. The caller retries after an unknown outcome, as after a lost response.
+func (c *connection) noteAnswer(exchange *fasthttp.RequestCtx) {
+	c.updateResponse(func(log *responseLog, response *loggedResponse) {
+		response.answeredAt, response.isFinal = sched.Real{}.Now(), exchange.Request.ConnectionClose() || exchange.Response.ConnectionClose()
+		if exchange.Response.StatusCode() == http.StatusInternalServerError {
+			log.endResponse(response, protocol.MaxUnmarkedRetryDelay)
+		}
+	})
+}
+
+// confirmResponse follows the arrival of the connection's next request.
+func (c *connection) confirmResponse() {
+	c.updateResponse(func(log *responseLog, response *loggedResponse) {
+		response.socket = nil
+		delete(log.unconfirmed, response.number)
+	})
+}
+
+// noteClose precedes the close of the socket.
+func (c *connection) noteClose() {
+	c.updateResponse(func(log *responseLog, response *loggedResponse) {
+		isReset, isAcknowledged := true, false
+		_ = c.socket.Control(func(descriptor uintptr) { isReset, isAcknowledged = getOutputState(int(descriptor)) }) // Fails only after Close.
+		if response.isSent() && !isReset && (isAcknowledged || response.isFinal) {
+			log.endResponse(response, response.retryDelay)
+		} else {
+			log.endResponse(response, protocol.MaxUnmarkedRetryDelay)
+		}
+	})
+}
+
+func (r *loggedResponse) isSent() bool {
+	return r.answeredAt != 0 && time.Duration(r.socket.lastWriteStart.Load()) >= r.answeredAt
+}
+
+// GetSettledAge returns for how long the caller of the response with number is known not to have waited for it.
+// It is 0 if the caller may still send a retry, or if an earlier process of this node has sent the response.
+func (s *Server) GetSettledAge(number uint32) time.Duration {
+	log := &s.responses
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	response, now := log.unconfirmed[number], sched.Real{}.Now()
+	switch {
+	case number-log.firstNumber >= log.numberCount:
+		return 0
+	case response == nil, response.socket == nil && now > response.expiresAt:
+		return deliveredAge
+	case response.socket == nil:
+		return max(now-response.settledAt, 0)
+	case response.retryDelay == 0 && response.isSent() && response.socket.getState() == socketAcknowledged:
+		return deliveredAge
+	}
+	return 0
+}

@@ -1,0 +1,63 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"stripeseal/internal/base/wire"
+)
+
+// MaxUnmarkedRetryDelay is how long after a write an equal request without an attempt number may be its retry.
+const MaxUnmarkedRetryDelay = 5 * time.Minute
+
+// RequestDigest replaces the InvocationID of a client that retries, but has no ID that is unique to a call. Two calls
+// can have one digest, so a match can stop a write, but never answers it. The zero value describes nothing.
+type RequestDigest struct {
+	// Hash is equal in all attempts of a call.
+	Hash uint64
+	// MaxAttemptCount is the number of attempts after which the client gives up, or 0 if it sets Call.IsRetry.
+	MaxAttemptCount int
+	// Response is set with MaxAttemptCount.
+	Response ResponseID
+}
+
+// ResponseID identifies a gateway's response to one request.
+type ResponseID struct {
+	Node, Number uint32
+}
+
+// IsSet reports whether the digest describes a request.
+func (d RequestDigest) IsSet() bool { return d.Hash != 0 }
+
+// DeriveStepDigest is InvocationID.DeriveStepID for a digest.
+func (d RequestDigest) DeriveStepDigest(step uint64) RequestDigest {
+	if d.IsSet() && step != 0 {
+		d.Hash = xxh3.HashSeed(wire.AppendUint64(nil, step), d.Hash)
+	}
+	return d
+}
+
+// GetLoggedID returns the form in which the write history stores the digest. Its short form is Hash.
+func (d RequestDigest) GetLoggedID() InvocationID {
+	var id InvocationID
+	wire.AppendUint32(wire.AppendUint32(wire.AppendUint64(id[:0], d.Hash), d.Response.Node), d.Response.Number)
+	return id
+}
+
+// GetResponseID returns the RequestDigest.Response of a result of GetLoggedID.
+func (id InvocationID) GetResponseID() ResponseID {
+	return ResponseID{binary.LittleEndian.Uint32(id[shortInvocationIDLength:]), binary.LittleEndian.Uint32(id[shortInvocationIDLength+4:])}
+}
+
+func (d RequestDigest) append(buffer []byte) []byte {
+	id := d.GetLoggedID()
+	return wire.AppendUvarint(append(buffer, id[:]...), d.MaxAttemptCount)
+}
+
+func readRequestDigest(reader *wire.Reader) RequestDigest {
+	var id InvocationID
+	copy(id[:], reader.Raw(len(id)))
+	return RequestDigest{Hash: id.GetShortID(), MaxAttemptCount: int(reader.Uvarint()), Response: id.GetResponseID()}
+}

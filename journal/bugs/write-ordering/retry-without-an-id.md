@@ -1,0 +1,28 @@
+# A retry of the AWS CLI deleted a later tile
+
+- **Found by** a tester, a model, with a relay that loses one response. `aws s3 rm` deleted the old tile and then the new one.
+- **Cause.** The manual said that the CLI sends an invocation ID. Recorded requests show otherwise: version 2 of the CLI and s5cmd send none, and rclone sends a new one with each attempt of a put.
+
+## What cannot be told apart
+
+X: a call is applied, its response is lost, the key changes, and the call is retried. Y: the response arrives, the key changes, and a second process makes the same call.
+The gateway gets the same bytes in both, so it must refuse Y's first attempt. But it need not refuse Y's call: a client with N attempts has at most N − 1 left in X, and N in Y.
+The leader refuses N − 1 equal requests with 500, and applies the next. No answer can make X succeed, because that answer would acknowledge Y without effect.
+
+## Keeping refusals rare
+
+| Option | Result |
+|---|---|
+| Refuse every equal write of a changed key | Uploading a deleted slide again would take three attempts for each tile. By its source, the CLI's retry quota ends after about 100 such calls. Not built. |
+| Refuse only if the gateway has seen the connection fail | The tester's relay reads the response and closes in order, as a finished process does. |
+| The gateway tells the leader of a doubtful response | The retry can arrive first, and a dead gateway tells nothing. |
+| **The leader asks the gateway** | Chosen. A further request on the connection confirms a response, so only the last write of each connection is in doubt. No answer means doubt. |
+| Tell processes apart by the random order of the features in the CLI's `User-Agent` | One changed character between attempts would lose a tile. |
+
+s5cmd needs about 45 s for 11 attempts, by its backoff. For it and rclone, a response therefore also counts as delivered if its connection was closed in order before the key changed,
+or is open and has acknowledged it. Without a proxy that is exact, since a close with unread input sends a reset.
+
+- **Cost.** 16 bytes for each write of these clients. A second CLI process that repeats the last call of an earlier one, after a change of its key and within 5 minutes, needs three attempts.
+  After a gateway's crash that holds for all its writes of the last 5 minutes.
+- **Not covered.** The list in [Write ordering](../../../docs/write-ordering.md#retries-without-a-unique-id).
+- **Tests.** `TestUnmarkedRetryUndoesNothingAndASecondCallSucceeds`, `checkUnmarkedCalls`, and `test/clients/check_retries.py`.
