@@ -42,25 +42,25 @@ func (r *request) identifyWrite() error {
 	// Without an ID, two calls in one second can have the same bytes. Behind a proxy, the second is more likely a copy.
 	isProxied := !r.exchange.Request.Header.IsHTTP11() || r.Headers.Has("via") || r.Headers.Has("x-forwarded-for")
 	current.isSignatureUnique = isProxied && current.signedAt != 0
-	switch {
-	case profile == nil:
-	case profile.maxAttemptCount == 0:
-		current.digest.Hash = r.deriveInvocationID(sdkID).GetShortID()
-	default:
-		retryDelay := profile.retryDelay
-		if isProxied {
-			retryDelay = profile.proxiedRetryDelay
-		}
-		response := r.server.responses.add(&r.connection.socket, retryDelay)
-		r.connection.lastResponse.Store(response)
-		current.digest = protocol.RequestDigest{
-			Hash: r.deriveInvocationID(profile.product).GetShortID(), MaxAttemptCount: profile.maxAttemptCount,
-			Response: protocol.ResponseID{Node: uint32(r.server.config.GetNodeID()), Number: response.number},
-		}
-		// An ID for each attempt still tells its copies from all other requests.
+	if profile == nil {
+		return nil
+	}
+	retryDelay := profile.retryDelay
+	if isProxied {
+		retryDelay = profile.proxiedRetryDelay
+	}
+	if profile.maxAttemptCount > 0 {
+		// An ID for each attempt tells only its copies from all other requests.
 		if sdkID != "" {
 			current.isSignatureUnique, current.signatureHash = current.signedAt != 0, current.signatureHash^uint32(xxh3.HashString(sdkID))
 		}
+		sdkID, current.isRetry = profile.product, false
+	}
+	response := r.server.responses.add(&r.connection.socket, retryDelay)
+	r.connection.lastResponse.Store(response)
+	current.digest = protocol.RequestDigest{
+		Hash: r.deriveInvocationID(sdkID).GetShortID(), MaxAttemptCount: profile.maxAttemptCount,
+		Response: protocol.ResponseID{Node: uint32(r.server.config.GetNodeID()), Number: response.number},
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ const (
 	deliveredAge = 24 * time.Hour
 )
 
-// responseLog has the responses to the writes of unmarkedProfiles that may not have reached their callers. A further
+// responseLog has the responses to the writes with a protocol.RequestDigest that may not have reached their callers. A further
 // request on the same connection shows that a response has.
 type responseLog struct {
 	mutex sync.Mutex

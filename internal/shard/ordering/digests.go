@@ -18,7 +18,7 @@ import (
 // A request with the protocol.RequestDigest of an applied write is its retry, or else a second call. If those need
 // different answers, the request gets errPossibleCopy, until there is evidence of a second call:
 //
-//   - It is numbered as a first attempt.
+//   - It is numbered as a first attempt, and has another signature. libcurl resends the same bytes if a connection fails.
 //   - The gateway of the applied write knows that its caller has stopped waiting for the response.
 //   - All attempts that the caller had left have been refused. A second call has one more, so it succeeds with its last.
 //
@@ -28,12 +28,12 @@ import (
 // hasFailed means that the write will otherwise be reported as having no effect.
 func (o *Orderer) checkDigest(write *Write, hasFailed bool) error {
 	digest := write.Call.Digest
-	if !digest.IsSet() || digest.MaxAttemptCount == 0 && !write.Call.IsRetry {
+	if !digest.IsSet() {
 		return nil
 	}
 	o.term.Sequencer.WaitForWrites(func(earlier *sequencer.WritePrecondition) bool { return earlier.Call.Digest.Hash == digest.Hash })
 	origin := &writehistory.Origin{InvocationID: protocol.RequestDigest{Hash: digest.Hash}.GetLoggedID()}
-	if o.history.FindCopies(origin, write.Keys) == nil && digest.MaxAttemptCount > 0 {
+	if o.history.FindCopies(origin, write.Keys) == nil && !write.Call.IsRetry {
 		return nil
 	}
 	o.waitForHistory(write)
@@ -42,7 +42,7 @@ func (o *Orderer) checkDigest(write *Write, hasFailed bool) error {
 		return err
 	}
 	readAt, copies := o.term.Now(), o.history.FindCopies(origin, write.Keys)
-	if copies == nil && digest.MaxAttemptCount == 0 && o.history.MayHaveForgotten(origin.InvocationID, now.Timestamp) {
+	if copies == nil && write.Call.IsRetry && o.history.MayHaveForgotten(origin.InvocationID, now.Timestamp) {
 		return errPossibleCopy
 	}
 	getLocalTime := func(modifiedAt int64) time.Duration { return readAt - now.Timestamp.Sub(time.UnixMilli(modifiedAt)) }
@@ -51,19 +51,20 @@ func (o *Orderer) checkDigest(write *Write, hasFailed bool) error {
 		if !found.IsFound || found.Outcome != protocol.OutcomeOK || !hasFailed && isRepeatable(write, index, found) {
 			continue
 		}
-		if digest.MaxAttemptCount == 0 {
+		if write.Call.IsRetry {
 			return errPossibleCopy
 		}
-		if readAt-getLocalTime(found.ModifiedAt) > protocol.MaxUnmarkedRetryDelay {
+		isNumbered := digest.MaxAttemptCount == 0
+		if isNumbered && found.CallHash != write.GetIdentity().CallHash || readAt-getLocalTime(found.ModifiedAt) > protocol.MaxUnmarkedRetryDelay {
 			continue
 		}
 		applied := appliedRequest{found.InvocationID, write.Keys[index]}
 		refusalCount, response := o.digestRefusals.getCount(applied), found.InvocationID.GetResponseID()
-		if refusalCount >= digest.MaxAttemptCount-1 {
+		if !isNumbered && refusalCount >= digest.MaxAttemptCount-1 {
 			continue
 		}
 		// After a refusal, the caller's further attempts are late for that reason.
-		if refusalCount == 0 {
+		if isNumbered || refusalCount == 0 {
 			if _, isKnown := settledTimes[response]; !isKnown {
 				settledTimes[response] = o.querySettledTime(response)
 			}

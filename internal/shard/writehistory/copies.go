@@ -15,9 +15,9 @@ type Copy struct {
 	HasInvocationID bool
 	Outcome         protocol.Outcome
 	ModifiedAt      int64
-	// InvocationID and SignedAt are those of the copy's Origin.
-	InvocationID protocol.InvocationID
-	SignedAt     uint32
+	// InvocationID, CallHash and SignedAt are those of the copy's Origin.
+	InvocationID       protocol.InvocationID
+	CallHash, SignedAt uint32
 	// IsReplaced means that the key may have changed since. ReplacedAt is the ModifiedAt of its last known change.
 	IsReplaced  bool
 	ReplacedAt  int64
@@ -68,7 +68,7 @@ func (h *History) findCopy(routingKey tile.RoutingKey, callID uint64, id protoco
 			last := h.findLastChange(routingKey)
 			return Copy{
 				IsFound: true, HasInvocationID: id.IsSet(), Outcome: key.outcome, ModifiedAt: write.ModifiedAt,
-				InvocationID: write.InvocationID, SignedAt: write.SignedAt, contentHash: write.ContentHash,
+				InvocationID: write.InvocationID, CallHash: write.CallHash, SignedAt: write.SignedAt, contentHash: write.ContentHash,
 				IsReplaced: last.Position.IsAfter(write.Position), ReplacedAt: last.ModifiedAt,
 			}
 		}

@@ -19,8 +19,7 @@ type RequestDigest struct {
 	Hash uint64
 	// MaxAttemptCount is the number of attempts after which the client gives up, or 0 if it sets Call.IsRetry.
 	MaxAttemptCount int
-	// Response is set with MaxAttemptCount.
-	Response ResponseID
+	Response        ResponseID
 }
 
 // ResponseID identifies a gateway's response to one request.

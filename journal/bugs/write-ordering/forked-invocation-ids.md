@@ -7,6 +7,8 @@
   Such a client (C++, Rust) therefore gets a [request digest](retry-without-an-id.md) instead of an ID, which can stop a write but never answer it. Its bucket changes and uploads get random IDs.
 - **Rejected.** Deriving the record's date from its `ModifiedAt` and the signature's age needs no stored byte, but a gateway's fast clock would turn a proxy's copy into a new call.
   Answering 500 to an equal first attempt only moves the wrong answer to the SDK's second attempt.
-- **Cost.** 4 bytes for each write of an SDK. A true retry of pyarrow whose key has changed gets 500 instead of its first result, and its immediate copy by a proxy that adds no header is applied again.
+- **What failed.** Every `attempt=1` of such a client first counted as a new call. With the real pyarrow, a lost response then deleted a later tile: libcurl resends the same bytes when a reused connection dies.
+  An equal signature is now in doubt until the first gateway confirms its response.
+- **Cost.** 4 bytes for each write of an SDK. A true retry of pyarrow whose key has changed gets 500 instead of its first result.
 - **Not covered.** An unknown SDK that repeats IDs, if it does so within one second, in a retry, or in a change of a bucket. Level 2 stores no date.
 - **Tests.** `TestFirstAttemptWithARepeatedIDIsANewCall`, `checkForkedCalls`, and `test/clients/check_retries.py`.
