@@ -22,6 +22,8 @@ type retryProfile struct {
 
 // unmarkedProfiles are the clients that do not number their attempts.
 var unmarkedProfiles = []retryProfile{
+	// The CRT transfer client of the AWS CLI names both products.
+	{product: "CRTS3NativeClient/", maxAttemptCount: 6, retryDelay: 2 * time.Second, proxiedRetryDelay: 2 * time.Second},
 	{product: "aws-cli/", maxAttemptCount: 3, retryDelay: protocol.MaxUnmarkedRetryDelay, proxiedRetryDelay: 2 * time.Second},
 	// The count is that of s5cmd.
 	{product: "aws-sdk-go/1", maxAttemptCount: 11},
