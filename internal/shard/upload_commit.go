@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/ordering"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/tileindex"
@@ -14,17 +15,17 @@ import (
 // An upload stays open for a while after its commit, and the collector keeps the pieces of only one of its objects.
 //
 // The write's fence covers the commits that are accepted after this check.
-func (w *tileWriter) failSecondCommit(write *ordering.Write) error {
+func failSecondCommit(term *leadership.Term, removed *removedUploads, write *ordering.Write) error {
 	mutation := &write.Mutations[0]
 	manifest, _ := tile.SplitManifest(mutation.Info.Attributes)
 	if manifest == nil || mutation.Kind != protocol.MutationPut || tile.IsInternalBucket(write.Bucket) {
 		return nil
 	}
 	key, uploadID := write.Keys[0], tile.GetUploadID(manifest)
-	w.term.Sequencer.WaitForWrites(func(earlier *sequencer.WritePrecondition) bool { return slices.Contains(earlier.Keys, key) })
+	term.Sequencer.WaitForWrites(func(earlier *sequencer.WritePrecondition) bool { return slices.Contains(earlier.Keys, key) })
 	var isStored bool
-	err := w.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) { isStored = findUploadManifest(reader, key, uploadID) != nil })
-	if _, isRemoved, _ := w.service.removedUploads.findUpload(key, uploadID); isStored || isRemoved {
+	err := term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) { isStored = findUploadManifest(reader, key, uploadID) != nil })
+	if _, isRemoved, _ := removed.findUpload(key, uploadID); isStored || isRemoved {
 		mutation.Condition, mutation.ExpectedMD5 = protocol.ConditionMD5, protocol.CopyProbeMD5
 	}
 	return err

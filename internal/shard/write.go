@@ -104,7 +104,7 @@ func (w *tileWriter) runStages(
 	if err := w.admitWrite(sender, request, write); err != nil {
 		return none, err
 	}
-	if err := w.failSecondCommit(write); err != nil {
+	if err := failSecondCommit(w.term, &w.service.removedUploads, write); err != nil {
 		return none, err
 	}
 	if err := w.expandTargets(sender, write, pins); err != nil {
