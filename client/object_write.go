@@ -41,8 +41,9 @@ type Object struct {
 	Condition  Condition
 	// ExpectedSize, if positive, is the length of Content. Content that cannot fit then gets ErrFull before any of it is stored.
 	ExpectedSize int
-	// ModifiedAt is as in Tile.
-	ModifiedAt time.Time
+	// ModifiedAt and CompletesNoSlide are as in Tile.
+	ModifiedAt       time.Time
+	CompletesNoSlide bool
 	// Verify, unless nil, is called after the end of Content with its Size, its MD5 and Attributes,
 	// whose checksum it may set. If it returns an error, nothing is stored.
 	Verify func(info *Info) error
@@ -109,7 +110,7 @@ func (c *Client) startRenewals(upload uploadRef) (finished *sched.Event) {
 }
 
 func (c *Client) putSmallObject(ctx context.Context, bucket string, source *Object, pieces [][]byte) (_ Info, err error) {
-	target := Tile{Key: source.Key, Condition: source.Condition, ModifiedAt: source.ModifiedAt}
+	target := Tile{Key: source.Key, Condition: source.Condition, ModifiedAt: source.ModifiedAt, CompletesNoSlide: source.CompletesNoSlide}
 	for _, piece := range pieces {
 		target.Data = append(target.Data, piece...)
 	}
@@ -130,7 +131,7 @@ func (c *Client) streamObject(ctx context.Context, upload uploadRef, source *Obj
 	if err != nil {
 		return Info{}, err
 	}
-	target := Tile{Key: source.Key, Condition: source.Condition, MD5: &digest, ModifiedAt: source.ModifiedAt}
+	target := Tile{Key: source.Key, Condition: source.Condition, MD5: &digest, ModifiedAt: source.ModifiedAt, CompletesNoSlide: source.CompletesNoSlide}
 	if target.Attributes, err = source.finish(part.size, digest); err != nil {
 		return Info{}, err
 	}

@@ -116,6 +116,9 @@ type Condition struct {
 	IfAbsent bool
 	// IfMD5 requires that the tile exists and has this MD5.
 	IfMD5 *[md5.Size]byte
+	// IfSlideVersion, unless empty, requires that the slide of a marker still has this SlideState.Version. Such a marker
+	// follows the other tiles of its batch.
+	IfSlideVersion string
 }
 
 // Tile is one tile to write.
@@ -131,6 +134,9 @@ type Tile struct {
 	// ModifiedAt, unless zero, is stored in place of the time of the write, if it is earlier. Lifecycle
 	// rules count from it, so it needs the verb import or admin on the key.
 	ModifiedAt time.Time
+	// CompletesNoSlide stores a marker, and makes its slide incomplete. Before feature level 4, the put fails with an
+	// error that matches errors.ErrUnsupported.
+	CompletesNoSlide bool
 
 	manifest *manifest
 }

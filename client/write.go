@@ -109,13 +109,21 @@ func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Metho
 	options := router.GetWriteOptions(ctx)
 	batch := &mutationBatch{bucket, method, tiles, make([]protocol.Mutation, len(tiles)), make([]Result, len(tiles)), options.Ticket != nil}
 	entries := make([]batchEntry, 0, len(tiles))
+	var verifiedMarkers []batchEntry
 	maxTileSize, totalSize := c.GetMaxTileSize(), 0
 	for index := range tiles {
 		source, result := &tiles[index], &batch.results[index]
 		result.Info.Key = source.Key
 		if batch.mutations[index], result.Err = newMutation(kind, bucket, source, maxTileSize); result.Err == nil {
-			entries = append(entries, batchEntry{index, tile.NewRoutingKey(bucket, source.Key)})
-			totalSize += len(source.Data)
+			result.Err = c.validateMarker(ctx, kind, source)
+		}
+		if result.Err != nil {
+			continue
+		}
+		if entry := (batchEntry{index, tile.NewRoutingKey(bucket, source.Key)}); source.Condition.IfSlideVersion != "" {
+			verifiedMarkers = append(verifiedMarkers, entry)
+		} else {
+			entries, totalSize = append(entries, entry), totalSize+len(source.Data)
 		}
 	}
 	if !tile.IsInternalBucket(bucket) && options.IsCreateOnly {
@@ -129,6 +137,9 @@ func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Metho
 		}
 	} else {
 		c.sendEntries(ctx, batch, entries, totalSize)
+	}
+	if len(verifiedMarkers) > 0 {
+		c.sendVerifiedMarkers(ctx, batch, verifiedMarkers)
 	}
 	c.readUnchangedTimes(ctx, bucket, batch.results)
 	return batch.results
@@ -203,7 +214,7 @@ func (c *Client) sendInParts(ctx context.Context, batch *mutationBatch, request 
 
 // newMutation validates source. It leaves the checksums unset.
 func newMutation(kind protocol.MutationKind, bucket string, source *Tile, maxTileSize int) (protocol.Mutation, error) {
-	mutation := protocol.Mutation{Kind: kind, Key: source.Key, Data: source.Data}
+	mutation := protocol.Mutation{Kind: kind, Key: source.Key, Data: source.Data, CompletesNoSlide: source.CompletesNoSlide}
 	mutation.Info = tile.Info{Size: len(source.Data), Attributes: appendAttributes(source.manifest.appendTo(nil), &source.Attributes)}
 	if !source.ModifiedAt.IsZero() {
 		mutation.IsBackdated, mutation.Info.ModifiedAt = true, source.ModifiedAt.UnixMilli()

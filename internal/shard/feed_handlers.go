@@ -1,13 +1,10 @@
 package shard
 
 import (
-	"strings"
-
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/feed"
-	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
@@ -30,10 +27,8 @@ func handleFeed[Server, Request, Response any](
 	s *Service, method rpc.Method, getServer func(*leader) Server, serve func(Server, *Request) (Response, error),
 ) {
 	handle(s, method, getServer, func(server Server, sender caller, request *protocol.CBORMessage[Request]) (codec.Encodable, error) {
-		if filter := findChangeFilter(request); filter != nil {
-			if err := sender.restrictFilter(filter); err != nil {
-				return nil, err
-			}
+		if err := sender.authorizeFeedRequest(request); err != nil {
+			return nil, err
 		}
 		response, err := serve(server, &request.Value)
 		return &protocol.CBORMessage[Response]{Value: response}, err
@@ -51,32 +46,42 @@ func findChangeFilter(request any) *protocol.ChangeFilter {
 	return nil
 }
 
+// authorizeFeedRequest checks only the requests of the public methods.
+func (c caller) authorizeFeedRequest(request any) error {
+	if described, isDescribe := request.(*protocol.CBORMessage[protocol.DescribeSlidesRequest]); isDescribe && len(described.Value.StateSlides) > 0 {
+		return c.authorizeSlideStates(described.Value.Filter.Bucket, described.Value.StateSlides)
+	} else if filter := findChangeFilter(request); filter != nil {
+		return c.restrictFilter(filter)
+	}
+	return nil
+}
+
+// authorizeSlideStates requires that the caller may list or write the marker of each slide, and so all its keys.
+func (c caller) authorizeSlideStates(bucket string, slides []string) error {
+	for _, slide := range slides {
+		if marker := slide + tile.CompletionMarker; c.authorize(clustermap.VerbWrite, bucket, marker) != nil {
+			if err := c.authorize(clustermap.VerbList, bucket, marker); err != nil {
+				return err
+			}
+		}
+	}
+	return validateFeedBucket(bucket)
+}
+
+func validateFeedBucket(bucket string) error {
+	if err := validateBucket(bucket); err != nil || tileindex.IsSlideKey(tile.NewRoutingKey(bucket, "")) {
+		return err
+	}
+	return protocol.NewError(protocol.StatusInvalid, "an internal bucket has no change feed")
+}
+
 // restrictFilter limits filter to the keys that the caller may list.
 func (c caller) restrictFilter(filter *protocol.ChangeFilter) error {
-	if err := validateBucket(filter.Bucket); err != nil {
+	if err := validateFeedBucket(filter.Bucket); err != nil {
 		return err
-	} else if !tileindex.IsSlideKey(tile.NewRoutingKey(filter.Bucket, "")) {
-		return protocol.NewError(protocol.StatusInvalid, "an internal bucket has no change feed")
 	}
 	if c.accessKey != "" {
 		filter.Scope = tile.Scope(c.clusterMap.Credentials[c.accessKey].Prefix)
 	}
 	return c.authorize(clustermap.VerbList, filter.Bucket, filter.GetFirstKey())
-}
-
-// completeSlides precedes the acknowledgement of a write, which may have put the markers of slides that span shards.
-func (w *tileWriter) completeSlides(request *protocol.WriteRequest, result *state.WriteResult) error {
-	for index := range request.Mutations {
-		if key := request.Mutations[index].Key; strings.HasSuffix(key, tile.CompletionMarker) && isSuccessfulPut(request, result, index) {
-			if err := w.slides.CompleteOtherParts(tile.NewRoutingKey(request.Bucket, key), result.ModifiedAt); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func isSuccessfulPut(request *protocol.WriteRequest, result *state.WriteResult, index int) bool {
-	return request.Mutations[index].Kind == protocol.MutationPut && (index >= len(result.Outcomes) ||
-		result.Outcomes[index] == protocol.OutcomeOK || result.Outcomes[index] == protocol.OutcomeUnchanged)
 }

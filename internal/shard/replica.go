@@ -114,7 +114,7 @@ func (r *shardReplica) StartLeading(termNumber, _ uint64) {
 	started.reader = &tileReader{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
 	started.writer = &tileWriter{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
 	started.feed = feed.Start(term, service.ChangeLogLimits, service.feedSlots)
-	started.writer.slides, started.jobs.Purger.PurgeFeed = started.feed.Slides, started.feed.PurgeNames
+	started.writer.spanningSlides, started.jobs.Purger.PurgeFeed = started.feed.Spanning, started.feed.PurgeNames
 	started.writer.recentDeletes = &r.recentDeletes
 	started.writer.orderer = service.ordering.NewOrderer(term, started.catalog)
 	r.state.RLock()

@@ -47,10 +47,6 @@ func (w restorer) restore(sender caller, request *protocol.RestoreRequest) (code
 	} else {
 		reservations.Release(precondition)
 	}
-	// A deferred marker has a request of its own, which starts at its key.
-	if bucket, _ := request.Slice.Start.SplitBoundary(); err == nil && !request.DefersMarkers && result.ModifiedAt != 0 && bucket != "" {
-		err = w.slides.CompleteOtherParts(request.Slice.Start, result.ModifiedAt)
-	}
 	if err != nil {
 		return nil, err
 	}

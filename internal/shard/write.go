@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"unicode/utf8"
@@ -26,14 +27,14 @@ var errResolved = protocol.NewError(protocol.StatusInvalid, "the write was not a
 
 // tileWriter serves the writes of one term.
 type tileWriter struct {
-	service *Service
-	orderer *ordering.Orderer
-	term    *leadership.Term
-	catalog *catalog.Registry
-	jobs    *jobs.Set
-	slides  feed.Slides
-	uploads uploadLocks
-	holds   holdGate
+	service        *Service
+	orderer        *ordering.Orderer
+	term           *leadership.Term
+	catalog        *catalog.Registry
+	jobs           *jobs.Set
+	spanningSlides *feed.SpanningSlides
+	uploads        uploadLocks
+	holds          holdGate
 	// recentDeletes is that of the replica.
 	recentDeletes *recentDeletes
 }
@@ -65,9 +66,6 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 	result, err := w.runStages(sender, request, &write, &pins, maxBytes, commit)
 	result, err = w.orderer.Finish(&write, result, err)
 	w.paceDeletes(result.DeletedCount)
-	if err == nil {
-		err = w.completeSlides(request, &result)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -208,6 +206,9 @@ func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequ
 			payload = append(payload, data)
 		}
 	}
+	if err := (markerWriter{w}).prepareMarkers(write, precondition, false); err != nil {
+		return state.WriteResult{}, false, err
+	}
 	var pins writePins
 	defer pins.releaseKeys()
 	if err := w.prepareWrite(write, precondition, &pins); err != nil {
@@ -236,6 +237,12 @@ func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequ
 		if errors.Is(err, sequencer.ErrReserved) {
 			w.term.Sequencer.Reservations.RunWhenFree(w.term.Scheduler, precondition.IsBlockedBy, deadline, func() {})
 			continue
+		}
+		if errors.Is(err, sequencer.ErrSlideChanged) {
+			if err = (markerWriter{w}).checkMarkers(write, precondition, nil); err == nil && w.term.Now() < deadline {
+				continue
+			}
+			return state.WriteResult{}, false, cmp.Or[error](err, sequencer.ErrStaleFence)
 		}
 		if !errors.Is(err, replication.ErrOverloaded) && !errors.Is(err, replication.ErrStagingFull) {
 			return result, isDuplicate, err

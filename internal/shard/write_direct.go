@@ -37,6 +37,10 @@ func (w *tileWriter) sealWrite(write *state.WriteOperation, precondition *sequen
 	if _, err := w.term.Sequencer.FindAttemptOrRejection(precondition); err != nil {
 		return state.WriteResult{}, err
 	}
+	// A stale marker would otherwise be refused only after its write's stripes are stored.
+	if err := (markerWriter{w}).prepareMarkers(write, precondition, true); err != nil {
+		return state.WriteResult{}, err
+	}
 	if err := dropFailedPuts(w.term, write, precondition); err != nil {
 		return state.WriteResult{}, err
 	}

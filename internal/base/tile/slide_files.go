@@ -46,3 +46,19 @@ const (
 
 // IfMatchRecord is the PAX record with which a member of a tar upload replaces only a tile that has the given MD5.
 const IfMatchRecord = "STRIPESEAL.if-match"
+
+// IfSlideVersionRecord is the PAX record with which a marker in a tar upload is stored only if its slide has the given version.
+const IfSlideVersionRecord = "STRIPESEAL.if-slide-version"
+
+// MaxSlideStateCount limits the slides of one S3 request for their states.
+const MaxSlideStateCount = 1000
+
+// SlideState is what the sender of a marker reads before it verifies the slide.
+type SlideState struct {
+	// TileCount leaves out the slide's marker, and the slides in named subdirectories.
+	TileCount  int64 `cbor:"1,keyasint,omitempty" json:"tile_count"`
+	HasMarker  bool  `cbor:"2,keyasint,omitempty" json:"has_marker"`
+	IsComplete bool  `cbor:"3,keyasint,omitempty" json:"complete"`
+	// Version differs after each change of a tile, and rarely without one.
+	Version string `cbor:"4,keyasint,omitempty" json:"version"`
+}

@@ -219,6 +219,6 @@ func (r *request) checkScope(verb clustermap.Verb, bucket, key string) error {
 
 // hasUnsignedKeys reports whether the holder of a presigned URL could choose the keys to read or delete.
 func (r *request) hasUnsignedKeys() bool {
-	hasKeysInBody := r.Method == http.MethodPost && slices.Contains([]string{archiveParameter, compareParameter, rangesParameter, "delete"}, r.operation.subresource)
+	hasKeysInBody := r.Method == http.MethodPost && slices.Contains([]string{archiveParameter, compareParameter, rangesParameter, slideStatesParameter, "delete"}, r.operation.subresource)
 	return hasKeysInBody && sigv4.IsPresigned(r.Query) && !r.authorization.HasSignedDigest(&r.Request)
 }

@@ -89,6 +89,7 @@ func listAccessRules(t *testing.T) []accessRule {
 		{"POST /tiles?delete", "", "<Delete><Object><Key>study-10/k</Key></Object></Delete>", "delete", nameScope, false},
 		{"POST /tiles?issue-ticket=" + strings.Repeat("0", callIDLength), "", `["study-10/k"]`, writers + " delete", nameScope, false},
 		{"POST /tiles?compare", "", `["study-10/k", "0"]`, writers, nameScope, false},
+		{"POST /tiles?slide-states", "", `["study-10/"]`, writers + " list", nameScope, false},
 		{"POST /tiles?ranges", "", string(wire.AppendCBOR(nil, []tile.SlideRange{{Prefix: "study-10/"}})), "list", nameScope, false},
 		{"POST /tiles?fence-prefix=study-10/", "", "", writers + " delete", nameScope, false},
 		{"GET /tiles?changes", "&prefix=study-10/", "", "list", nameScope, false},
@@ -168,4 +169,8 @@ func TestOperationsAgainstEveryVerbScopeAndSignature(t *testing.T) {
 			}
 		}
 	}
+}
+
+func (emptyUploadStore) ReadSlideStates(_ context.Context, _ string, slides []string) ([]client.SlideState, error) {
+	return make([]client.SlideState, len(slides)), nil
 }

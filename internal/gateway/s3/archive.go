@@ -216,6 +216,7 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 		}
 		target.Condition.IfMD5 = &digest
 	}
+	target.Condition.IfSlideVersion = header.PAXRecords[tile.IfSlideVersionRecord]
 	target.Attributes.ContentType = tile.GetContentType(name)
 	e.fileCount++
 	if isMarker, err := e.addSlide(target.Key, header.Size); isMarker || err != nil {

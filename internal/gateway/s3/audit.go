@@ -91,7 +91,7 @@ func (r *request) recordAudit(ended outcome) {
 		event.Action, event.Slide, event.IsPrefix = audit.ActionWrite, r.key, true
 	case r.key != "":
 		event.Action, event.Slide = r.describeTileRequest(ended)
-	case r.operation != nil && (r.operation.subresource == compareParameter || r.operation.subresource == rangesParameter):
+	case r.operation != nil && slices.Contains([]string{compareParameter, rangesParameter, slideStatesParameter}, r.operation.subresource):
 		event.Action, event.IsPrefix = audit.ActionList, true
 	case r.Method == http.MethodPost:
 		event.Action, event.Slide, event.IsPrefix = audit.ActionDelete, r.Query.Get(fencePrefixParameter), true

@@ -66,6 +66,7 @@ var errorMappings = []struct {
 	{client.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
 	{client.ErrConditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{client.ErrTooLarge, http.StatusBadRequest, "EntityTooLarge"},
+	{errors.ErrUnsupported, http.StatusNotImplemented, "NotImplemented"},
 	{client.ErrInvalid, http.StatusBadRequest, "InvalidArgument"},
 	{client.ErrQuotaExceeded, http.StatusForbidden, "QuotaExceeded"},
 	{client.ErrDenied, http.StatusForbidden, "AccessDenied"},

@@ -21,6 +21,7 @@ const maxReadAttempts = 3
 // ObjectStore is the part of Store for large objects and multipart uploads.
 type ObjectStore interface {
 	FindLostTiles(ctx context.Context, bucket string, infos []client.Info) (map[string]bool, error)
+	ReadSlideStates(ctx context.Context, bucket string, slides []string) ([]client.SlideState, error)
 	ListSlideRanges(ctx context.Context, bucket string, ranges []tile.SlideRange) (protocol.SlideRangePage, error)
 	GetMaxObjectSize() int
 	PutObject(ctx context.Context, bucket string, source client.Object) (client.Info, error)
@@ -53,6 +54,7 @@ func (r *request) putLargeObject(target client.Tile) error {
 		return err
 	}
 	source := client.Object{Key: target.Key, Content: body, ExpectedSize: int(r.body.size), Attributes: target.Attributes, Condition: target.Condition, Verify: body.verify}
+	source.CompletesNoSlide = target.CompletesNoSlide
 	info, err := r.server.store.PutObject(r.connection.ctx, r.bucket, r.authorizeObject(source))
 	if err != nil {
 		return err

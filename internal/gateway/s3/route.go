@@ -59,7 +59,7 @@ var operations = []operation{
 	{tileResource, http.MethodGet, "tagging", nil, clustermap.VerbRead, nil, (*request).getTagging},
 	{tileResource, http.MethodGet, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil},
 	{tileResource, http.MethodPut, extractParameter, []string{completeParameter, overwriteParameter}, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
-	{tileResource, http.MethodPut, "", ticketParameters, clustermap.VerbWrite, (*request).getPutLimit, (*request).putTile},
+	{tileResource, http.MethodPut, "", append([]string{completeParameter, slideVersionParameter}, ticketParameters...), clustermap.VerbWrite, (*request).getPutLimit, (*request).putTile},
 	{tileResource, http.MethodHead, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil},
 	{tileResource, http.MethodDelete, "", ticketParameters, clustermap.VerbDelete, nil, (*request).deleteTile},
 
@@ -75,6 +75,7 @@ var operations = []operation{
 	{bucketResource, http.MethodHead, "", nil, "", nil, (*request).describeBucket},
 	{bucketResource, http.MethodPost, issueTicketParameter, []string{preparePutsParameter}, "", limitTo(maxKeyListSize), (*request).issueTicket},
 	{bucketResource, http.MethodPost, compareParameter, nil, "", limitTo(maxKeyListSize), (*request).compareETags},
+	{bucketResource, http.MethodPost, slideStatesParameter, nil, "", limitTo(maxKeyListSize), (*request).readSlideStates},
 	{bucketResource, http.MethodPost, rangesParameter, nil, "", limitTo(maxRangesSize), (*request).listSlideRanges},
 	{bucketResource, http.MethodPost, fencePrefixParameter, nil, "", nil, (*request).fencePrefix},
 	{bucketResource, http.MethodPost, "delete", ticketParameters, "", limitTo(maxDeleteDocumentSize), (*request).deleteTiles},

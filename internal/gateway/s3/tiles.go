@@ -83,6 +83,9 @@ func (r *request) putTile() (err error) {
 	if tile.Condition, err = r.parseWriteCondition(); err != nil {
 		return err
 	}
+	if err = r.parseMarkerOptions(&tile); err != nil {
+		return err
+	}
 	if tile.Attributes, err = r.parseAttributes(); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/leadership"
@@ -23,6 +24,7 @@ const (
 type Feed struct {
 	Publisher *Publisher
 	Slides    Slides
+	Spanning  *SpanningSlides
 	Log       *LogServer
 }
 
@@ -30,7 +32,8 @@ type Feed struct {
 func Start(term *leadership.Term, limits LogLimits, slots ReadSlots) *Feed {
 	scheduler, slides := term.Scheduler, Slides{term: term, slot: slots.Descriptions}
 	f := &Feed{
-		Slides: slides,
+		Slides:   slides,
+		Spanning: &SpanningSlides{slides: slides, readings: map[tile.RoutingKey]partsReading{}},
 		Publisher: &Publisher{
 			term: term, slides: slides, outbox: term.State.GetOutbox(),
 			changed: scheduler.NewSignal(), urgent: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1),

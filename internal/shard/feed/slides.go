@@ -26,6 +26,8 @@ type PartRequest struct {
 	Slide tile.RoutingKey `cbor:"1,keyasint"`
 	Start tile.RoutingKey `cbor:"2,keyasint"`
 	End   tile.RoutingKey `cbor:"3,keyasint"`
+	// NeedsContent asks only for Content and IsComplete. The keys are then the whole part.
+	NeedsContent bool `cbor:"4,keyasint,omitempty"`
 }
 
 // SlideState describes some keys of a slide.
@@ -33,13 +35,15 @@ type SlideState struct {
 	HasTiles        bool `cbor:"1,keyasint,omitempty"`
 	IsComplete      bool `cbor:"2,keyasint,omitempty"`
 	HasNestedSlides bool `cbor:"3,keyasint,omitempty"`
-	// These are in Unix milliseconds.
+	// These are in Unix milliseconds. Only a leader of version 3.0 reads CompletedAt.
 	ChangedAt   int64 `cbor:"4,keyasint,omitempty"`
 	CompletedAt int64 `cbor:"5,keyasint,omitempty"`
 	// LastChange is an encoded tileindex.Position. Like CompletedAt, it is set only for one part.
 	LastChange []byte `cbor:"6,keyasint,omitempty"`
 	// IsUnknown means that the shard is still counting its slides. The other fields are then zero.
 	IsUnknown bool `cbor:"7,keyasint,omitempty"`
+	// Content is nil unless the request has NeedsContent.
+	Content *tileindex.SlideContent `cbor:"8,keyasint,omitempty"`
 }
 
 func (s *SlideState) getEvent() protocol.Event {
@@ -68,8 +72,12 @@ func (s Slides) isLocal(slide tile.RoutingKey) bool {
 
 // DescribePart serves rpc.MethodDescribeSlidePart.
 func (s Slides) DescribePart(request *PartRequest) (part SlideState, err error) {
+	read := s.readPart
+	if request.NeedsContent {
+		read = s.readContent
+	}
 	err = s.term.ReadConfirmed(func() error {
-		part, err = s.readPart(request.Slide, tile.Range{Start: request.Start, End: request.End})
+		part, err = read(request.Slide, tile.Range{Start: request.Start, End: request.End})
 		return err
 	})
 	return part, err
@@ -145,10 +153,14 @@ func (s Slides) describeSlide(slide tile.RoutingKey, keys tile.Range) (whole Sli
 
 // Describe serves rpc.MethodDescribeSlides.
 func (s Slides) Describe(request *protocol.DescribeSlidesRequest) (response protocol.DescribeSlidesResponse, err error) {
-	if len(request.Slides) > protocol.MaxDescribedSlideCount {
+	if len(request.Slides)+len(request.StateSlides) > protocol.MaxDescribedSlideCount {
 		return response, codec.ErrMalformedRequest
 	}
 	err = s.term.ReadConfirmed(func() error {
+		if len(request.StateSlides) > 0 {
+			response.States, err = s.readStates(request.Filter.Bucket, request.StateSlides)
+			return err
+		}
 		var spanning []string
 		err := runInSlot(s.term, s.slot, func() (err error) {
 			spanning, err = s.describeLocalSlides(&response, request)

@@ -68,6 +68,8 @@ type WritePrecondition struct {
 	IsLocalityBatch bool
 	// PutLocalities is the localities of the write's puts.
 	PutLocalities []*tileindex.WrittenLocality
+	// MarkedSlides is nil unless the write completes slides.
+	MarkedSlides *MarkedSlides
 	// IsOverwrite means that the write's effect does not depend on the current tiles.
 	IsOverwrite bool
 	// LegalHolds is those that the write was checked against.
@@ -148,6 +150,7 @@ type Sequencer struct {
 	// probes has the least index of a TicketFence with which a write may still be accepted.
 	probes       history[protocol.RequestID, uint64]
 	recentWrites recentWrites
+	slideChanges slideChanges
 	watches      []*OverwriteWatch
 }
 
@@ -220,6 +223,9 @@ func (p *Sequencer) accept(submitted *Submission) (accepted *Submission, needsRo
 		if earlier, err := p.checkPrecondition(precondition); earlier != nil || err != nil {
 			return earlier, false, err
 		}
+		if err := (SlideFences{p}).checkMarkedSlides(precondition); err != nil {
+			return nil, false, err
+		}
 		if write, isWrite := submitted.operation.(*state.WriteOperation); isWrite && write.IsInsert && !p.isLookupCurrent(precondition) {
 			write.IsInsert = false
 			submitted.encode()
@@ -290,11 +296,15 @@ func (p *Sequencer) listUnfinished() []*Submission {
 	return unfinished
 }
 
-func (p *Sequencer) checkRange(keys []tile.RoutingKey) error {
-	writable := p.State.GetRange()
+func getWritableRange(p *Sequencer) tile.Range {
 	if p.restriction != nil {
-		writable = *p.restriction
+		return *p.restriction
 	}
+	return p.State.GetRange()
+}
+
+func (p *Sequencer) checkRange(keys []tile.RoutingKey) error {
+	writable := getWritableRange(p)
 	if slices.ContainsFunc(keys, func(key tile.RoutingKey) bool { return !writable.Contains(key) }) {
 		return codec.ErrWrongShard
 	}
@@ -328,6 +338,9 @@ func (p *Sequencer) Complete(index uint64, command *state.Command, results []sta
 		if applied.Precondition != nil {
 			p.appliedSequence.Store(applied.Precondition.Sequence)
 			p.rememberResult(applied.Precondition.ID, results[number], position, now)
+			if write, isWrite := applied.applied.(*state.WriteOperation); isWrite {
+				p.slideChanges.addWrite(write, results[number].Outcomes, applied.Precondition.Sequence, now)
+			}
 		}
 		p.finish(applied, results[number], nil)
 	}

@@ -63,9 +63,9 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 				result.Outcomes = make([]protocol.Outcome, len(o.Mutations))
 			}
 			result.Outcomes[index] = outcome
-			// A credential that may not overwrite the marker can still complete its slide again.
+			// A credential that may not overwrite the marker can still set the completion of its slide.
 			if _, isMarker := tileindex.GetCompletedSlide(target.Key); isMarker && outcome == protocol.OutcomeUnchanged {
-				c.update.NoteChange(target, stamp, true)
+				c.update.NoteChange(target, stamp, !c.hasLevel4 || !o.CompletesNoSlide(index))
 			}
 			continue
 		}
@@ -73,7 +73,7 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 		case protocol.MutationPut:
 			if versions.addVersion(index); o.IsRestore() {
 				versions.restoreTile(index)
-				c.update.NoteChange(target, stamp, !o.Versioning.CompletesNoSlide)
+				c.update.NoteChange(target, stamp, !o.CompletesNoSlide(index))
 				continue
 			}
 			attributes := getNewAttributes(mutation, target)
@@ -85,7 +85,7 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 			entry := tileindex.Entry{Location: stored, Info: mutation.Info}
 			entry.Info.Attributes = attributes
 			c.putTile(target, entry)
-			c.update.NoteChange(target, stamp, true)
+			c.update.NoteChange(target, stamp, !o.CompletesNoSlide(index))
 		case protocol.MutationSetAttributes:
 			versions.addVersion(index)
 			target.Entry.Info.Attributes = tile.ReplaceAttributes(target.Entry.Info.Attributes, getNewAttributes(mutation, target))
@@ -105,6 +105,11 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 		}
 	}
 	return result
+}
+
+// CompletesNoSlide reports whether the put at index is a marker that leaves its slide incomplete.
+func (o *WriteOperation) CompletesNoSlide(index int) bool {
+	return o.Mutations[index].CompletesNoSlide || o.Versioning != nil && o.Versioning.CompletesNoSlide
 }
 
 // CheckCondition returns the outcome that mutation has on target.

@@ -42,6 +42,8 @@ type PartCompletion struct {
 	LastChange []byte `cbor:"2,keyasint"`
 	// Time is that of the marker's put.
 	Time int64 `cbor:"3,keyasint"`
+	// IsRevoked ends the completion at LastChange instead, in the shard that has the marker. It needs feature level 4.
+	IsRevoked bool `cbor:"4,keyasint,omitempty"`
 }
 
 // SlidePart is the state of a slide in one shard.
@@ -173,7 +175,11 @@ func (t *SlideTable) completePart(request *PartCompletion, position Position) {
 		slide.LastChange = position
 	}
 	t.markChanged(slide)
-	if completion.Position != (Position{}) && completion.Position.Compare(slide.Completion.Position) >= 0 {
+	if request.IsRevoked {
+		if slide.Completion.Position == completion.Position {
+			slide.Completion.Position = Position{}
+		}
+	} else if completion.Position != (Position{}) && completion.Position.Compare(slide.Completion.Position) >= 0 {
 		slide.Completion = completion
 		stamp := Stamp{Position: position, Time: completion.Time}
 		t.reportChange(Change{Stamp: stamp, Slide: directory, Key: directory + tile.CompletionMarker, Flags: ChangeIsUrgent})

@@ -153,6 +153,8 @@ type DescribeSlidesRequest struct {
 	// NestedFrom, unless empty, asks instead for the nested slides of the only locality, from this key on. The shard
 	// must have that key.
 	NestedFrom string `cbor:"3,keyasint,omitempty"`
+	// StateSlides, unless empty, asks instead for the States of these directories. The shard must have their markers' keys.
+	StateSlides []string `cbor:"4,keyasint,omitempty"`
 }
 
 // DescribeSlidesResponse leaves out the slides without a selected tile.
@@ -162,6 +164,8 @@ type DescribeSlidesResponse struct {
 	Parents []string `cbor:"2,keyasint,omitempty"`
 	// NestedFrom is that of the next request, or empty.
 	NestedFrom string `cbor:"3,keyasint,omitempty"`
+	// States is empty, or has a zero element, if a leader of version 3.0 has a part of a slide.
+	States []tile.SlideState `cbor:"4,keyasint,omitempty"`
 }
 
 // CBORMessage makes a struct with CBOR keys a request or a response of a shard.

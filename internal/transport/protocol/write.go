@@ -56,12 +56,14 @@ type Mutation struct {
 	// IsBackdated makes a put keep Info.ModifiedAt, if that is before the time of the write. It needs
 	// feature level 2.
 	IsBackdated bool
+	// CompletesNoSlide makes the put of a marker leave its slide incomplete. It needs feature level 4.
+	CompletesNoSlide bool
 	// Data is the content of a put, of Info.Size bytes.
 	Data []byte
 }
 
-// backdatedFlag is the highest bit of the nibble that has the kind.
-const backdatedFlag = 0x08
+// These are the highest bits of the nibble that has the kind.
+const backdatedFlag, completesNoSlideFlag = 0x08, 0x04
 
 // GetModifiedAt returns the time of the tile that a put stores at writtenAt.
 func (m *Mutation) GetModifiedAt(writtenAt int64) int64 {
@@ -76,6 +78,9 @@ func (m *Mutation) AppendHeader(buffer []byte, previousKey string) []byte {
 	flags := byte(m.Kind) | byte(m.Condition)<<4 | byte(m.Protection)<<6
 	if m.IsBackdated {
 		flags |= backdatedFlag
+	}
+	if m.CompletesNoSlide {
+		flags |= completesNoSlideFlag
 	}
 	buffer = wire.AppendKey(append(buffer, flags), previousKey, m.Key)
 	if m.Condition == ConditionMD5 {
@@ -93,9 +98,9 @@ func (m *Mutation) AppendHeader(buffer []byte, previousKey string) []byte {
 // ReadHeader reads what AppendHeader wrote.
 func (m *Mutation) ReadHeader(reader *wire.Reader, previousKey string) {
 	flags := reader.Byte()
-	m.Kind, m.Condition, m.Key = MutationKind(flags&0xf&^backdatedFlag), Condition(flags>>4&3), reader.Key(previousKey)
+	m.Kind, m.Condition, m.Key = MutationKind(flags&3), Condition(flags>>4&3), reader.Key(previousKey)
 	m.Protection = Protection(flags >> 6)
-	m.IsBackdated = flags&backdatedFlag != 0
+	m.IsBackdated, m.CompletesNoSlide = flags&backdatedFlag != 0, flags&completesNoSlideFlag != 0
 	if m.Kind > MutationSetAttributes || m.Condition > ConditionMD5 || len(m.Key) > tile.MaxStoredKeyLength {
 		reader.Fail()
 	}
