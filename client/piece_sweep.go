@@ -99,6 +99,10 @@ func (c *Client) freeIfClosed(ctx context.Context, upload uploadRef, postpone ob
 // freeGarbage deletes the tiles of a closed upload that its key does not refer to. Unless isSuspected,
 // it first looks for any, because a fence delays the other writers of the key.
 func (c *Client) freeGarbage(ctx context.Context, upload uploadRef, isSuspected bool, postpone object.PostponeFunc) error {
+	// Any write would bring the key back into the journals, if a purge has freed the pieces.
+	if hasPieces, err := c.hasKeyWithPrefix(ctx, upload.getPieceBucket(), upload.getDirectory()); !hasPieces {
+		return err
+	}
 	if !isSuspected {
 		prefixes, err := c.listGarbage(ctx, upload)
 		if err != nil {

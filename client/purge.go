@@ -75,39 +75,23 @@ func isNodeDown(node clustermap.Node) bool {
 	return node.State == clustermap.NodeDown || node.State == clustermap.NodeLost
 }
 
-// checkPurge returns why request is refused. It changes nothing.
-func (c *Client) checkPurge(ctx context.Context, request protocol.PurgeRequest) error {
-	for _, prefix := range request.Prefixes {
-		if err := validatePrefix(request.Bucket, prefix); err != nil {
-			return err
-		}
-	}
-	if err := request.Validate(); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	if _, err := c.getMapWithBucket(ctx, request.Bucket); err != nil {
-		return err
-	}
-	// A leader of version 2.1 would purge only the first prefix.
-	if len(request.Prefixes) > 1 {
-		if _, err := c.requireLevel3(ctx, nil, "a purge of several prefixes"); err != nil {
-			return err
-		}
-	}
-	return c.runRequests(len(request.Prefixes), func(index int) error {
-		selection := LegalHold{Bucket: request.Bucket, Prefix: request.Prefixes[index], IsPartial: !request.IsWholeName}
-		return c.checkNotHeld(ctx, selection)
-	})
-}
-
 func (c *Client) eraseDeleted(ctx context.Context, request protocol.PurgeRequest) (PurgeResult, error) {
 	if err := c.checkPurge(ctx, request); err != nil {
 		return PurgeResult{}, err
 	}
+	result, err := c.repeatPurge(ctx, request)
+	// A hold, a lock or an upload has come after the check.
+	if errors.Is(err, ErrDenied) {
+		err = fmt.Errorf("%w: the purge has stopped, and may have erased a part: %w", ErrUnknownOutcome, err)
+	}
+	return result, err
+}
+
+// repeatPurge purges until no node that is up is pending, or purgeAttemptCount times.
+func (c *Client) repeatPurge(ctx context.Context, request protocol.PurgeRequest) (PurgeResult, error) {
 	var counts protocol.PurgeCounts
-	// Without the verb read, the part table of a retained object is denied. The second call follows its removal.
 	hadUndeletePeriod := c.hasUndeletePeriod(request.Bucket)
-	if err := c.abortUploadsOf(ctx, request); err != nil && (!errors.Is(err, ErrDenied) || !hadUndeletePeriod) {
+	if err := c.abortUploadsOf(ctx, request); err != nil {
 		return PurgeResult{}, err
 	}
 	for attempt := 1; ; attempt++ {

@@ -28,12 +28,39 @@ func (c *Client) issueReceipt(ctx context.Context, result *PurgeResult, bucket, 
 		return slices.Contains(result.PendingNodes, id) || !slices.Contains(members, id)
 	})
 	receipt.RemovedNodes, receipt.BoundaryShards = listRemovedIDs(c.maps.GetMap()), listBoundaryShards(c.maps.GetMap(), receipt)
+	if len(receipt.PendingNodes) < len(members) {
+		c.describeKeptTiles(ctx, receipt)
+	}
 	address, _ := c.control.findServingNode(ctx, true)
 	if address == nil {
 		return
 	}
 	if logged, err := rpc.CallJSON[PurgeReceipt](ctx, c.control.transport, *address, rpc.MethodLogPurge, c.timeout, receipt); err == nil {
 		receipt.AccessKey, receipt.Owner, receipt.Source, receipt.IsLogged = logged.AccessKey, logged.Owner, logged.Source, logged.IsLogged
+	}
+}
+
+// describeKeptTiles sets what receipt says of the tiles that a reader might take for erased.
+func (c *Client) describeKeptTiles(ctx context.Context, receipt *PurgeReceipt) {
+	selection := Selection{Prefix: receipt.Prefix, IsPartial: !receipt.IsWholeName}
+	keys, prefixes := selection.Expand()
+	receipt.HasLiveTiles = slices.ContainsFunc(prefixes, func(prefix string) bool {
+		hasKey, _ := c.hasKeyWithPrefix(ctx, receipt.Bucket, prefix)
+		return hasKey
+	}) || slices.ContainsFunc(keys, func(key string) bool {
+		_, err := c.Head(ctx, receipt.Bucket, key)
+		return err == nil
+	})
+	files := Selection{Prefix: receipt.Prefix + ".", IsPartial: true}
+	if selection.ContainsPrefix(files.Prefix) {
+		return
+	}
+	// At most one of those keys is selected.
+	page, _ := c.List(ctx, receipt.Bucket, ListOptions{Prefix: files.Prefix, Limit: 2})
+	receipt.HasUnselectedFiles = slices.ContainsFunc(page.Tiles, func(info Info) bool { return !selection.Contains(info.Key) })
+	if !receipt.HasUnselectedFiles && c.hasUndeletePeriod(receipt.Bucket) {
+		retained, _ := c.ListRetained(ctx, receipt.Bucket, files)
+		receipt.HasUnselectedFiles = len(retained) > 0
 	}
 }
 

@@ -8,8 +8,10 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
+	unicodeencoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"stripeseal/client"
@@ -40,7 +42,7 @@ func (e pendingNodesError) Error() string {
 func (pendingNodesError) ExitCode() int { return purgePendingExitCode }
 
 func (c *purgeCommand) Help() string {
-	return fmt.Sprintf("Live tiles are kept, so delete them first. Open uploads to the selected keys are aborted. The exit code is 0 when the erasure is complete, %d while nodes are pending, and %d if the cluster has no record that the prefix has had tiles.", purgePendingExitCode, purgeNoMatchExitCode)
+	return fmt.Sprintf("Live tiles are kept, so delete them first. Open uploads to the selected keys are aborted. The exit code is 0 when the erasure is complete, %d while nodes are pending, and %d if the cluster has no record that the prefix has had deleted tiles.", purgePendingExitCode, purgeNoMatchExitCode)
 }
 
 func (c *purgeCommand) Run(ctx context.Context) error {
@@ -79,7 +81,7 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 }
 
 // readPrefixFile skips blank lines, because an empty prefix would select the whole bucket. It refuses a prefix with
-// surrounding white space, which --missing-ok would otherwise report as purged.
+// surrounding white space or in another encoding, which --missing-ok would otherwise report as purged.
 func (c *purgeCommand) readPrefixFile() ([]string, error) {
 	if c.Prefix != "" || c.IsAll {
 		return nil, errors.New("--prefix-file cannot be used together with --prefix or --all")
@@ -88,16 +90,20 @@ func (c *purgeCommand) readPrefixFile() ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read --prefix-file: %w", err)
 	}
-	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(content))
+	text, _, err := transform.String(unicodeencoding.BOMOverride(transform.Nop), string(content))
 	if err != nil {
 		return nil, fmt.Errorf("decode --prefix-file %q: %w", c.PrefixFile, err)
 	}
 	isLineEnd := func(character rune) bool { return character == '\n' || character == '\r' }
 	var prefixes []string
 	for line := range strings.FieldsFuncSeq(text, isLineEnd) {
-		switch strings.TrimSpace(line) {
-		case "":
-		case line:
+		// Files that were concatenated each start with a byte order mark.
+		line = strings.TrimPrefix(line, "\ufeff")
+		switch trimmed := strings.TrimSpace(line); {
+		case trimmed == "":
+		case !utf8.ValidString(line) || strings.ContainsFunc(trimmed, isInvisible):
+			return nil, fmt.Errorf("--prefix-file %q: the line %q is not plain UTF-8 text; save the file as UTF-8, or pass that prefix with --prefix", c.PrefixFile, line)
+		case trimmed == line:
 			prefixes = append(prefixes, line)
 		default:
 			return nil, fmt.Errorf("--prefix-file %q: the line %q starts or ends with white space; remove it, or pass that prefix with --prefix", c.PrefixFile, line)
@@ -107,6 +113,11 @@ func (c *purgeCommand) readPrefixFile() ([]string, error) {
 		return nil, fmt.Errorf("--prefix-file %q: %w", c.PrefixFile, err)
 	}
 	return prefixes, nil
+}
+
+// isInvisible reports whether character is a control or format character, or what a decoder gives for invalid bytes.
+func isInvisible(character rune) bool {
+	return unicode.In(character, unicode.Cc, unicode.Cf) || character == utf8.RuneError
 }
 
 // selectPrefix returns the command for one prefix.
@@ -121,10 +132,16 @@ func (c *purgeCommand) printResult(
 	ctx context.Context, connection *client.Client, result client.PurgeResult, isKnown bool,
 ) error {
 	var matchErr error
-	if hasLiveTile := c.printNotes(ctx, connection, result.Receipt); !hasLiveTile && !isKnown && !c.IsAll && len(result.PendingNodes) == 0 {
+	switch hasLiveTile := c.printNotes(ctx, connection, result.Receipt); {
+	case isKnown || c.IsAll || len(result.PendingNodes) > 0:
+	case !hasLiveTile:
 		matchErr = c.checkSelectionKnown(ctx, connection)
+	case result.Receipt.PurgeCounts == (protocol.PurgeCounts{}) && !c.hasAuditedDelete(ctx, connection):
+		matchErr = errNothingDeleted
 	}
-	if matchErr != nil {
+	if errors.Is(matchErr, errNothingDeleted) {
+		fmt.Fprintf(c.getNoteOutput(), "warning: %q has live tiles, and no deleted ones were found. Delete the tiles first, and purge again.\n", c.Prefix)
+	} else if matchErr != nil {
 		fmt.Fprintf(c.getNoteOutput(), "warning: check the spelling of %q: %s. No node holds a deleted tile with this prefix in the bucket %q now.\n", c.Prefix, progress.ReplaceControls(matchErr.Error()), c.Bucket)
 	} else if len(result.PendingNodes) == 0 && !c.IsJSON {
 		fmt.Printf("purge is complete: every node has erased the deleted tiles with the prefix %q in the bucket %q\n", c.Prefix, c.Bucket)
@@ -157,6 +174,9 @@ func (c *purgeCommand) printNotes(ctx context.Context, connection *client.Client
 		hasLiveTile = true
 		return false
 	})
+	if receipt.HasUnselectedFiles {
+		fmt.Fprintf(output, "note: files such as %q have another name, and are kept, also if they are deleted and can be restored\n", c.Prefix+".svs")
+	}
 	if len(receipt.RemovedNodes) > 0 {
 		fmt.Fprintf(output, "note: the disks of the removed nodes %v are not erased\n", receipt.RemovedNodes)
 	}
@@ -183,6 +203,7 @@ func (c *purgeCommand) printReceipt(receipt client.PurgeReceipt) error {
 	fmt.Fprintf(table, "Target\tprefix %q in the bucket %q\n", receipt.Prefix, receipt.Bucket)
 	fmt.Fprintf(table, "Erased\t%d segments and %d staged payloads, and the journals and indexes of %d shards\n", receipt.SegmentCount, receipt.PayloadCount, receipt.ShardCount)
 	fmt.Fprintf(table, "Confirmed nodes\t%v\nPending nodes\t%v\n", receipt.ConfirmedNodes, receipt.PendingNodes)
+	fmt.Fprintf(table, "Kept\tlive tiles: %v; files with this name and an extension: %v\n", receipt.HasLiveTiles, receipt.HasUnselectedFiles)
 	fmt.Fprintln(table, "Not covered\tdisks that were replaced or taken out of a node's configuration; destroy or erase those")
 	return table.Flush()
 }

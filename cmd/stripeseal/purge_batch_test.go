@@ -35,6 +35,12 @@ func TestPurgeOfAPrefixFile(t *testing.T) {
 	requireSubstring(t, runPurge(purgeNoMatchExitCode, utf16Line), `check the spelling of "x/"`)
 	requireSubstring(t, runPurge(1, "\n \t\n"), "has 0 prefixes")
 	requireSubstring(t, runPurge(1, "study-1/ \n", "--missing-ok"), `the line "study-1/ " starts or ends with white space`)
+	for _, content := range []string{"Pr\xe4parat/\r\n", "x\x00/\x00\r\x00\n\x00", "study-1/\r\n\x1a", "study\u200b-1/\n"} {
+		requireSubstring(t, runPurge(1, content, "--missing-ok"), "is not plain UTF-8 text")
+	}
+	if output := runPurge(0, "\ufeffstudy-1\r\n\ufeffstudy-10\r\n"); strings.Count(output, "purge is complete") != 2 {
+		t.Errorf("the output for two concatenated files is %q, expected two receipts", output)
+	}
 	requireSubstring(t, runPurge(1, strings.Repeat("a\n", 1001)), "has 1001 prefixes")
 	requireSubstring(t, runPurge(1, "a\n", "--all"), "cannot be used together")
 }

@@ -18,13 +18,16 @@ import (
 // deleteSearchPeriod bounds the part of the audit log that is searched for a delete of the selection.
 const deleteSearchPeriod = 30 * 24 * time.Hour
 
-var errNoMatch = errors.New("it matches no tile and no recently deleted directory")
+var (
+	errNoMatch        = errors.New("it matches no tile and no recently deleted directory")
+	errNothingDeleted = errors.New("it matches only live tiles")
+)
 
 // unknownSelectionError is the prefix of a purge that has no evidence of a match.
 type unknownSelectionError string
 
 func (e unknownSelectionError) Error() string {
-	return fmt.Sprintf("the cluster has no record of %q; if it is spelled correctly, pass --missing-ok", string(e))
+	return fmt.Sprintf("the cluster has no record of %q as deleted; if it is spelled correctly and deleted, pass --missing-ok", string(e))
 }
 
 // ExitCode implements kong.ExitCoder.
@@ -117,4 +120,19 @@ func (c *purgeCommand) checkAuditLog(ctx context.Context, connection *client.Cli
 		return errors.New("it matches no tile, and the audit log may omit deletes")
 	}
 	return result
+}
+
+// hasAuditedDelete reports whether the audit log has a recent delete or expiry that the selection may include.
+func (c *purgeCommand) hasAuditedDelete(ctx context.Context, connection *client.Client) bool {
+	errFound := errors.New("the audit log has a delete")
+	filter := auditlog.Filter{
+		Since: time.Now().Add(-deleteSearchPeriod), Bucket: c.Bucket, Slide: c.Prefix,
+		Actions: []audit.Action{audit.ActionDelete, audit.ActionExpire}, Outcomes: []audit.Outcome{audit.OutcomeOK},
+	}
+	return errors.Is(auditlog.Query(ctx, connection, filter, func(record *audit.Record) error {
+		if record.Action == audit.ActionGap {
+			return nil
+		}
+		return errFound
+	}), errFound)
 }

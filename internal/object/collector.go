@@ -104,9 +104,13 @@ func (c *Collector) Run() {
 }
 
 // collectRemoval closes the upload, whose writer may have crashed after its commit. The removal may
-// not be readable yet, but each write is ordered after that of its own key.
+// not be readable yet, but each write is ordered after that of its own key. It writes no key that a purge has erased.
 func (c *Collector) collectRemoval(ctx context.Context, removed removal) error {
-	if err := c.store.CloseUpload(ctx, removed.Upload); err != nil {
+	isOpen, err := c.store.IsOpen(ctx, removed.Upload)
+	if isOpen {
+		err = c.store.CloseUpload(ctx, removed.Upload)
+	}
+	if err != nil {
 		return err
 	}
 	return c.store.FreeGarbage(ctx, removed.Upload, removed.isObject, c.postponeFree)

@@ -31,7 +31,19 @@ func (c *catalogChange) Decode(reader *wire.Reader) {
 }
 
 // changeCatalog serves MethodChangeCatalog.
-func (l *leader) changeCatalog(_ caller, request *catalogChange) (codec.Encodable, error) {
+func (l *leader) changeCatalog(sender caller, request *catalogChange) (codec.Encodable, error) {
+	if request.IsRemoval {
+		// A second removal would bring a purged name back into the journals.
+		var stored []tile.RoutingKey
+		err := l.term.ReadInRange(sender.keys, func() error {
+			return l.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
+				stored = slices.DeleteFunc(slices.Clone(request.Keys), func(key tile.RoutingKey) bool { return sender.keys.Contains(key) && !index.HasKey(key) })
+			})
+		})
+		if request.Keys = stored; err != nil || len(stored) == 0 {
+			return nil, err
+		}
+	}
 	_, _, err := l.term.Sequencer.Submit(request.CatalogOperation, &sequencer.Submission{Keys: request.Keys})
 	// A delete logs its prefix before it reads, so it either reads these records or is found here.
 	return l.deletions.FindOverlap(request.Keys, request.since, l.term.Number), err

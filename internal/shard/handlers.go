@@ -67,6 +67,7 @@ func (s *Service) addHandlers() {
 	handle(s, rpc.MethodListRetained, getLeader, (*leader).listRetained)
 	handle(s, rpc.MethodFindManifest, getLeader, (*leader).findManifest)
 	handle(s, rpc.MethodPurge, getLeader, (*leader).purge)
+	handle(s, rpc.MethodCheckPurge, getLeader, (*leader).servePurgeCheck)
 	handle(s, rpc.MethodFindDirectory, getLeader, (*leader).findDirectory)
 	handle(s, rpc.MethodChangeCatalog, getLeader, (*leader).changeCatalog)
 	handle(s, rpc.MethodFindOrphans, getLeader, (*leader).serveOrphanQuery)
@@ -218,30 +219,6 @@ func (c caller) checkRouting(bucket string, routingKey tile.RoutingKey) error {
 		return codec.ErrWrongShard
 	}
 	return nil
-}
-
-// purge serves rpc.MethodPurge.
-func (l *leader) purge(sender caller, request *protocol.PurgeRequest) (codec.Encodable, error) {
-	scope := tile.Scope(sender.clusterMap.Credentials[sender.accessKey].Prefix)
-	for _, prefix := range request.Prefixes {
-		if err := sender.authorize(clustermap.VerbAdmin, request.Bucket, prefix); err != nil {
-			return nil, err
-		}
-		request.IsWholeName = request.IsWholeName || !scope.ContainsPrefix(prefix)
-	}
-	if err := l.term.ReadConfirmed(func() error { return nil }); err != nil {
-		return nil, err
-	}
-	if l.jobs.HasVersions() {
-		holds, err := l.writer.holds.getHolds(sender.clusterMap)
-		if err == nil {
-			err = l.jobs.Purger.CheckLockedVersions(request, holds)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return l.jobs.Purger.PollPurge(sender.clusterMap, request, l.service.AuditLog)
 }
 
 // serveOrphanQuery serves MethodFindOrphans.

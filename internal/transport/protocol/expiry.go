@@ -86,10 +86,12 @@ type PurgeRequest struct {
 	AcceptsBound bool
 	// VersionBound is above the IDs of the versions that the purge erases. So a delayed request erases no later one.
 	VersionBound string
+	// HasUploads means that a selected key has an open upload or pieces, whose purge needs more verbs.
+	HasUploads bool
 }
 
 // The flags of a PurgeRequest.
-const purgeIsWholeName, purgeAcceptsBound = 1, 2
+const purgeIsWholeName, purgeAcceptsBound, purgeHasUploads = 1, 2, 4
 
 // Encode returns the request's slices.
 func (r *PurgeRequest) Encode() [][]byte {
@@ -97,6 +99,9 @@ func (r *PurgeRequest) Encode() [][]byte {
 	var flags byte
 	if r.IsWholeName {
 		flags = purgeIsWholeName
+	}
+	if r.HasUploads {
+		flags |= purgeHasUploads
 	}
 	if r.AcceptsBound {
 		buffer = wire.AppendBytes(append(buffer, flags|purgeAcceptsBound), r.VersionBound)
@@ -115,7 +120,7 @@ func (r *PurgeRequest) Decode(reader *wire.Reader) {
 	r.Bucket, r.Prefixes = reader.Text(), []string{reader.Text()}
 	if reader.Len() > 0 {
 		flags := reader.Byte()
-		r.IsWholeName, r.AcceptsBound = flags&purgeIsWholeName != 0, flags&purgeAcceptsBound != 0
+		r.IsWholeName, r.AcceptsBound, r.HasUploads = flags&purgeIsWholeName != 0, flags&purgeAcceptsBound != 0, flags&purgeHasUploads != 0
 	}
 	if r.AcceptsBound {
 		r.VersionBound = reader.Text()

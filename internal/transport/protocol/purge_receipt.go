@@ -39,6 +39,10 @@ type PurgeReceipt struct {
 	RemovedNodes []int `json:"removed_nodes,omitempty"`
 	// BoundaryShards is the IDs of the shards whose first boundary has a selected name, which no purge erases.
 	BoundaryShards []int `json:"boundary_shards,omitempty"`
+	// HasLiveTiles means that selected tiles are not deleted. HasUnselectedFiles means that a live or retained key has the
+	// purged name and an extension, like NAME.svs. Each is false if the credential may not list those keys.
+	HasLiveTiles       bool `json:"has_live_tiles,omitempty"`
+	HasUnselectedFiles bool `json:"has_unselected_files,omitempty"`
 	// IsAuditLocked means that the purge has removed no name from the audit log.
 	IsAuditLocked bool `json:"is_audit_locked,omitempty"`
 	// IsLogged reports that the audit log has stored the receipt.

@@ -30,6 +30,7 @@ const (
 	MethodRestore        = 212 | Public // RestoreRequest -> RestoreResponse
 	MethodListRetained   = 213 | Public // SelectionSlice -> RetainedResponse
 	MethodFindManifest   = 214 | Public // ManifestRequest -> ManifestResponse
+	MethodCheckPurge     = 215 | Public // PurgeRequest -> an empty PurgeResponse, or the denial that MethodPurge would get; level 4
 )
 
 // Calls of clients about the cluster map: 16 to 31. They are JSON. Any node forwards them to the control group.
