@@ -174,9 +174,6 @@ func (c *purgeCommand) printNotes(ctx context.Context, connection *client.Client
 		hasLiveTile = true
 		return false
 	})
-	if receipt.HasUnselectedFiles {
-		fmt.Fprintf(output, "note: files such as %q have another name, and are kept, also if they are deleted and can be restored\n", c.Prefix+".svs")
-	}
 	if len(receipt.RemovedNodes) > 0 {
 		fmt.Fprintf(output, "note: the disks of the removed nodes %v are not erased\n", receipt.RemovedNodes)
 	}
@@ -203,7 +200,12 @@ func (c *purgeCommand) printReceipt(receipt client.PurgeReceipt) error {
 	fmt.Fprintf(table, "Target\tprefix %q in the bucket %q\n", receipt.Prefix, receipt.Bucket)
 	fmt.Fprintf(table, "Erased\t%d segments and %d staged payloads, and the journals and indexes of %d shards\n", receipt.SegmentCount, receipt.PayloadCount, receipt.ShardCount)
 	fmt.Fprintf(table, "Confirmed nodes\t%v\nPending nodes\t%v\n", receipt.ConfirmedNodes, receipt.PendingNodes)
-	fmt.Fprintf(table, "Kept\tlive tiles: %v; files with this name and an extension: %v\n", receipt.HasLiveTiles, receipt.HasUnselectedFiles)
+	if receipt.HasLiveTiles {
+		fmt.Fprintln(table, "Kept\tthe live tiles with this prefix")
+	}
+	if receipt.HasUnselectedFiles {
+		fmt.Fprintf(table, "Kept\tlive or restorable files that start with %q, which this name does not select\n", receipt.Prefix+".")
+	}
 	fmt.Fprintln(table, "Not covered\tdisks that were replaced or taken out of a node's configuration; destroy or erase those")
 	return table.Flush()
 }

@@ -192,8 +192,10 @@ func (p *Purger) purgePayloads(target purgeTarget, counts *protocol.PurgeCounts)
 		if slices.ContainsFunc(keys[position], target.matches) {
 			affected = append(affected, index)
 		}
+		if slices.ContainsFunc(keys[position], func(key tile.RoutingKey) bool { return target.matches(key) && !key.IsInAuditLog() }) {
+			counts.PayloadCount++
+		}
 	}
-	counts.PayloadCount = len(affected)
 	for attemptCount := 1; ; attemptCount++ {
 		if err := p.relocator.restagePayloads(affected, device.CausePurge); err != nil || !p.HasVersions() {
 			return err

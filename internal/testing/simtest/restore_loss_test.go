@@ -21,7 +21,7 @@ import (
 
 // recordPurgeRequests purges the name, and returns its distinct requests.
 func (h *slideHistory) recordPurgeRequests() (bodies []string) {
-	h.dialWithVerbs("PURGER", clustermap.VerbAdmin)
+	h.dialWithVerbs("PURGER", clustermap.VerbAdmin, clustermap.VerbRead, clustermap.VerbDelete)
 	purger := h.dialWithStub("PURGER", func(method rpc.Method, body []byte) []byte {
 		if method == rpc.MethodPurge && !slices.Contains(bodies, string(body)) {
 			bodies = append(bodies, string(body))
