@@ -139,11 +139,12 @@ func (c *purgeCommand) printResult(
 	case result.Receipt.PurgeCounts == (protocol.PurgeCounts{}) && !c.hasAuditedDelete(ctx, connection):
 		matchErr = errNothingDeleted
 	}
-	if errors.Is(matchErr, errNothingDeleted) {
+	switch {
+	case errors.Is(matchErr, errNothingDeleted):
 		fmt.Fprintf(c.getNoteOutput(), "warning: %q has live tiles, and no deleted ones were found. Delete the tiles first, and purge again.\n", c.Prefix)
-	} else if matchErr != nil {
+	case matchErr != nil:
 		fmt.Fprintf(c.getNoteOutput(), "warning: check the spelling of %q: %s. No node holds a deleted tile with this prefix in the bucket %q now.\n", c.Prefix, progress.ReplaceControls(matchErr.Error()), c.Bucket)
-	} else if len(result.PendingNodes) == 0 && !c.IsJSON {
+	case len(result.PendingNodes) == 0 && !c.IsJSON:
 		fmt.Printf("purge is complete: every node has erased the deleted tiles with the prefix %q in the bucket %q\n", c.Prefix, c.Bucket)
 	}
 	if err := c.printReceipt(result.Receipt); err != nil {
