@@ -76,6 +76,7 @@ func newFakeCluster(t testing.TB, server rpc.Server, address string) *fakeCluste
 		},
 		rpc.MethodRead: c.serveRead, rpc.MethodScan: c.serveScan, rpc.MethodScanCatalog: c.serveCatalog,
 		rpc.MethodDeletePrefix: c.serveDeletePrefix, rpc.MethodPurge: c.servePurge,
+		rpc.MethodCheckPurge:       func(*wire.Reader, tile.Range) [][]byte { return new(protocol.PurgeResponse).Encode() },
 		rpc.MethodDeleteLocalities: skipLocalities,
 		rpc.MethodFenceBucket:      func(*wire.Reader, tile.Range) [][]byte { return [][]byte{} },
 	} {
