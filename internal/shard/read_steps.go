@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/details"
+	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/chunkstore"
@@ -121,9 +122,25 @@ func (p *readProgress) acceptEntries(isInfoOnly bool) {
 	}
 }
 
-// lookUp blocks only if an entry needs I/O.
+// waitForDatedWrites keeps the read from returning a state that a restore to its time would not.
+func (c *readCall) waitForDatedWrites() error {
+	var pending sequencer.PendingWrites
+	for index := 0; index < len(c.tiles) && c.lookupCount == 0; index++ {
+		pending = c.leader.term.DatedWrites.AppendWritesOf(pending, c.tiles[index].Key, false)
+	}
+	if len(pending) > 0 && !c.mayBlock {
+		return errMustBlock
+	}
+	pending.Wait(c.leader.term.Scheduler)
+	return nil
+}
+
+// lookUp blocks only if an entry needs I/O, or is being changed in a bucket with an undelete period.
 func (c *readCall) lookUp() error {
 	term := c.leader.term
+	if err := c.waitForDatedWrites(); err != nil {
+		return err
+	}
 	hasMiss := false
 	for index := range c.listUnfinished {
 		c.states[index].entry = term.Index.TryLookUp(c.tiles[index].Key)

@@ -7,6 +7,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/transport/protocol"
 )
@@ -70,6 +71,11 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 	if err := checkBucketExists(r.term, sender.clusterMap, request.Bucket); err != nil {
 		return nil, err
 	}
+	var pending sequencer.PendingWrites
+	for _, selection := range request.Selections {
+		pending = r.term.DatedWrites.AppendWritesOf(pending, tile.NewPositionKey(request.Bucket, selection.LocalityPrefix, selection.LocalityPrefix), true)
+	}
+	pending.Wait(r.term.Scheduler)
 	response := &protocol.ScanResponse{Pages: make([]protocol.Page, len(request.Selections)), HasLocations: request.HasLocations}
 	err := r.term.ReadInRange(sender.keys, func() error {
 		var indexed []tileindex.Record

@@ -229,9 +229,7 @@ func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequ
 		if err != nil {
 			return state.WriteResult{}, false, err
 		}
-		if write.ModifiedAt = now.Timestamp.UnixMilli(); write.Versioning != nil {
-			w.dateVersions(write, now)
-		}
+		write.ModifiedAt = now.Timestamp.UnixMilli()
 		w.orderer.SetOrigin(write, precondition)
 		result, isDuplicate, err = w.submitInWindow(write, &sequencer.Submission{Payload: payload, Precondition: precondition, Deadline: deadline})
 		if errors.Is(err, sequencer.ErrReserved) {
@@ -267,6 +265,10 @@ func (w *tileWriter) submitInWindow(write *state.WriteOperation, submitted *sequ
 			return state.WriteResult{}, false, replication.ErrOverloaded
 		}
 		defer w.service.stagingWindow.Release(size)
+	}
+	if write.Versioning != nil {
+		defer w.term.DatedWrites.Add(submitted.Precondition)()
+		w.dateVersions(write)
 	}
 	if !write.HasOrigin {
 		defer w.term.State.GetHistory().SetPendingOrigin(write.ID, write.Origin)()

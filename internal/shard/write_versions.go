@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
@@ -57,8 +56,10 @@ func (w *tileWriter) prepareWrite(write *state.WriteOperation, precondition *seq
 	return err
 }
 
-// dateVersions sets the times of the Versioning of write, whose ModifiedAt is from now.
-func (w *tileWriter) dateVersions(write *state.WriteOperation, now clock.Reading) {
+// dateVersions gives write its final times, after all its waits. The term has a cluster time.
+func (w *tileWriter) dateVersions(write *state.WriteOperation) {
+	now, _ := w.term.Clock.Read()
+	write.ModifiedAt = now.Timestamp.UnixMilli()
 	changedAt := now.LikelyTime
 	if write.Versioning.DateError = 0; now.DateError > 0 && w.term.Maps.GetMap().HasLevel(clustermap.Level4) {
 		changedAt, write.Versioning.DateError = now.EarliestTime, now.DateError.Milliseconds()

@@ -50,6 +50,8 @@ type Term struct {
 	Index     tileindex.Index
 	Payloads  *sequencer.PayloadCache
 	Sequencer *sequencer.Sequencer
+	// DatedWrites is empty unless a bucket has an undelete period.
+	DatedWrites sequencer.DatedWrites
 
 	startedAt time.Duration
 	stopped   sched.Event

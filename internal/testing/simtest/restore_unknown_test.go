@@ -260,6 +260,42 @@ func TestUndeletePeriodStartsAfterTheLastChangeWithoutAVersion(t *testing.T) {
 	}
 }
 
+func TestRestoreGivesTheStateThatAReadReturnedAtItsTime(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		key := h.name + "_files/0/0"
+		for _, readSize := range []func() (int, error){
+			func() (int, error) {
+				info, err := h.sender.client.Head(background, undeleteBucket, key)
+				return info.Size, err
+			},
+			func() (int, error) { return h.listTiles()[0].Size, nil },
+		} {
+			h.putSmallTiles("", 1)
+			intact := h.getLastSnapshot()
+			for _, machine := range h.Machines {
+				machine.SSD.InjectDelay(50 * time.Millisecond)
+			}
+			var finished sched.Event
+			h.Main.Go(func() {
+				defer finished.Set()
+				h.Require(getError(h.sender.client.Put(background, undeleteBucket, client.Tile{Key: key})))
+			})
+			for !finished.IsSet() {
+				startedAt := h.Main.WallTime()
+				size, err := readSize()
+				// A change in the same millisecond counts as earlier.
+				if h.Require(err); size > 0 {
+					intact.takenAt = startedAt.Add(-time.Millisecond)
+				}
+			}
+			for _, machine := range h.Machines {
+				machine.SSD.InjectDelay(0)
+			}
+			h.requireRestore(intact, &client.RestoreCounts{RestoredCount: 1})
+		}
+	})
+}
+
 func TestEachListedChangeIsUndoneByItsTime(t *testing.T) {
 	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
 		// A Zarr writer overwrites its metadata before it writes the chunks.
