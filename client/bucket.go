@@ -172,6 +172,10 @@ func (c *Client) sendConditionalChange(ctx context.Context, request protocol.Buc
 			}
 			return response, newRefusal(ErrOverloaded, fmt.Sprintf("bucket %q has changed since the request was signed or sent", request.Name))
 		}
+		// The expected version is the fence of this change.
+		if err := router.RunFenceCheck(ctx); err != nil {
+			return response, err
+		}
 		request.ExpectedVersion = expectedVersion
 		var isAmbiguous bool
 		response, isAmbiguous, err = c.control.call(ctx, rpc.MethodChangeBucket, request, true)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -23,4 +24,37 @@ func (c *Client) UpdateFollower(ctx context.Context, request protocol.FollowerRe
 		return nil, newNoSuchBucketError(request.Follower.Bucket)
 	}
 	return response.Follower, nil
+}
+
+// ListOrigins is for the S3 gateway. It returns the directories that followers copy into the directory prefix of bucket.
+func (c *Client) ListOrigins(ctx context.Context, bucket, prefix string) ([]clustermap.Origin, error) {
+	name := clustermap.FollowerName{Bucket: bucket, Prefix: prefix}
+	stored, err := c.UpdateFollower(ctx, protocol.FollowerRequest{Follower: clustermap.Follower{FollowerName: name}, ListsOrigins: true})
+	// A control leader of an earlier release refuses the request, and stores no origins.
+	if errors.Is(err, ErrInvalid) {
+		return nil, nil
+	} else if stored == nil {
+		return nil, err
+	}
+	return stored.Progress.Origins, nil
+}
+
+// CursorInfo is what `import --follow` needs to know of a cursor.
+type CursorInfo struct {
+	Identity protocol.FeedIdentity
+	// IsListing means that the feed has more of the present slides.
+	IsListing bool
+	// ListingCursor lists the present slides from the first, and then continues with the changes after the cursor.
+	ListingCursor string
+}
+
+// DescribeCursor takes the Cursor of a ChangePage, or an empty one.
+func DescribeCursor(text string) (CursorInfo, error) {
+	cursor, err := parseChangeCursor(text)
+	info := CursorInfo{IsListing: cursor.Listing != nil}
+	if err == nil && cursor.Position != nil {
+		cursor.Listing = &slideListing{}
+		info.Identity, info.ListingCursor = cursor.Position.Identity, cursor.encode()
+	}
+	return info, err
 }

@@ -109,10 +109,16 @@ func (c *importCommand) followBucket(ctx context.Context, job transfer.BucketImp
 		BucketImport: job, Interval: c.FollowInterval, Copies: c.Copies, AuditBucket: c.AuditBucket, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	})
 	if err != nil {
-		return errors.New(progress.ReplaceControls(err.Error()))
+		return printableError{err}
 	}
 	return nil
 }
+
+// printableError keeps the exit code of an error whose message may have control characters.
+type printableError struct{ error }
+
+func (e printableError) Error() string { return progress.ReplaceControls(e.error.Error()) }
+func (e printableError) Unwrap() error { return e.error }
 
 func (f *sourceFlags) openBucket(name string) (_ *s3client.Bucket, err error) {
 	config := s3client.Config{

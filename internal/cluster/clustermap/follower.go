@@ -3,6 +3,7 @@ package clustermap
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -37,7 +38,26 @@ type BackupSummary struct {
 	CompleteUntil time.Time `json:"complete_until,omitzero"`
 	// HasAllDeletes means that CompleteUntil is not zero, and covers every delete.
 	HasAllDeletes bool `json:"has_all_deletes,omitempty"`
+	// CopiedUntil is CompleteUntil for FollowerProgress.CopiedUntil.
+	CopiedUntil time.Time `json:"copied_until,omitzero"`
+	// BackupVersion is Backup.Version. A control leader of an earlier release sets neither this field nor CopiedUntil.
+	BackupVersion uint64 `json:"backup_version,omitempty"`
 }
+
+// Origin is a directory whose tiles reach a backup, through one follower or a chain of them.
+type Origin struct {
+	// BucketID is a hash of the cluster's ID and the bucket's creation time.
+	BucketID uint64 `json:"bucket_id"`
+	Prefix   string `json:"prefix,omitempty"`
+}
+
+// Overlaps reports whether a key can be in both directories.
+func (o Origin) Overlaps(other Origin) bool {
+	return o.BucketID == other.BucketID && ArePrefixesNested(o.Prefix, other.Prefix)
+}
+
+// ArePrefixesNested reports whether a key can start with both prefixes.
+func ArePrefixesNested(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
 
 // FollowerName identifies what one process of `import --follow` writes.
 type FollowerName struct {
@@ -68,17 +88,27 @@ type Follower struct {
 type FollowerProgress struct {
 	// Cursor is that of the source's change feed. All changes before it have been copied.
 	Cursor string `json:"cursor,omitempty"`
+	// DiscardedCursor is the Cursor from before a forced recovery of this cluster. It identifies the source.
+	DiscardedCursor string `json:"discarded_cursor,omitempty"`
+	// Origins has the source, and all that the source itself follows.
+	Origins []Origin `json:"origins,omitempty"`
 	// IsComparing means that the feed has not reached its end since it started without a cursor.
 	IsComparing bool `json:"is_comparing,omitempty"`
 	// CompleteUntil, unless zero, is a time of the source. The destination has every change that was acknowledged by then.
 	CompleteUntil time.Time `json:"complete_until,omitzero"`
+	// CopiedUntil, unless zero, replaces CompleteUntil for tiles, while that waits for a legal hold or a retention.
+	CopiedUntil time.Time `json:"copied_until,omitzero"`
 	// Deletes means that the process runs with --delete.
 	Deletes bool `json:"deletes,omitempty"`
 	// Suspension, unless empty, is why the process neither deletes tiles nor replaces newer ones.
 	Suspension string `json:"suspension,omitempty"`
 	// DeleteScans is the pending searches for deletes that the feed has not named.
 	DeleteScans []DeleteScan `json:"delete_scans,omitempty"`
-	// TileCount estimates the tiles of the partition. PeakTileCount is its maximum since PeakSince.
+	// ProtectedDirectories has the source's names for the directories in which a hold or the retention has denied a delete.
+	ProtectedDirectories []string `json:"protected_directories,omitempty"`
+	// DeleteCounts has the hours of the last day in which the process has deleted tiles, in ascending order.
+	DeleteCounts []DeleteCount `json:"delete_counts,omitempty"`
+	// Only the followers of an earlier release set TileCount, PeakTileCount and PeakSince.
 	TileCount     int64     `json:"tile_count,omitempty"`
 	PeakTileCount int64     `json:"peak_tile_count,omitempty"`
 	PeakSince     time.Time `json:"peak_since,omitzero"`
@@ -90,6 +120,10 @@ type FollowerProgress struct {
 	FailedTileCount int `json:"failed_tile_count,omitempty"`
 	// Error is the last error, unless a round has succeeded since.
 	Error string `json:"error,omitempty"`
+	// ConfiguredAt, unless zero, is when the first partition last copied the whole configuration, by its own clock.
+	ConfiguredAt time.Time `json:"configured_at,omitzero"`
+	// StandbyCluster is a hash of the ID of the cluster that the copied credentials are from.
+	StandbyCluster uint64 `json:"standby_cluster,omitempty"`
 	// HasOtherError means that the copy of the configuration or the audit log, or a purge, has failed.
 	HasOtherError bool `json:"has_other_error,omitempty"`
 }
@@ -98,6 +132,18 @@ type FollowerProgress struct {
 type DeleteScan struct {
 	Prefix string `json:"prefix,omitempty"`
 	Cursor string `json:"cursor,omitempty"`
+	// CompleteUntil bounds FollowerProgress.CompleteUntil until the scan has ended.
+	CompleteUntil time.Time `json:"complete_until,omitzero"`
+	// IsConfirmed means that the operator has asked for the scan, by a reset or by adding --delete. Its deletes are not counted.
+	IsConfirmed bool `json:"is_confirmed,omitempty"`
+}
+
+// DeleteCount has the deletes of one hour. It is stored before they are sent.
+type DeleteCount struct {
+	Hour         time.Time `json:"hour"`
+	DeletedCount int64     `json:"deleted_count"`
+	// TileCount is the most tiles that the partition was found to have in that hour, or 0.
+	TileCount int64 `json:"tile_count,omitempty"`
 }
 
 // IncompleteSlide is a slide of the destination that is being copied, has failed, or has changed without a completion.

@@ -199,6 +199,7 @@ func planCredentialRevocation(current *state, accessKey string) (*delta, error) 
 	access := current.access
 	access.Credentials = cloneMap(access.Credentials)
 	delete(access.Credentials, accessKey)
+	revokeStandby(current, &access, accessKey)
 	for _, credential := range access.Credentials {
 		if credential.Allows(clustermap.VerbAdmin, "", "") && credential.ExpiresAt.IsZero() {
 			return planAccess(current, access)

@@ -48,6 +48,9 @@ func planBackupChange(current *state, table followerTable, request *AdminRequest
 	}
 	access := current.access
 	if request.Action == ResetBackup {
+		if !bucket.Backup.FailedOverAt.IsZero() {
+			forgetRevocations(&access, request.Bucket)
+		}
 		bucket.Backup, access.Standby = clustermap.Backup{}, access.Standby.replace(request.Bucket, nil)
 		changes, err := planBucketAndAccess(current, request.Bucket, &bucket, &access)
 		return changes, removal, err

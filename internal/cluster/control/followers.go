@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -52,7 +51,7 @@ func (t followerTable) apply(change *followerChange, batch kv.Batch) (followerTa
 }
 
 // selectValid leaves out the records of deleted buckets. It discards the progress from before a forced recovery, which
-// may have lost copied tiles.
+// may have lost copied tiles, but keeps the evidence about the source.
 func (t followerTable) selectValid(current *clustermap.Map) (valid followerTable, obsoleteIDs []uint32) {
 	if len(t) == 0 {
 		return nil, nil
@@ -65,11 +64,19 @@ func (t followerTable) selectValid(current *clustermap.Map) (valid followerTable
 		}
 		if record.Recoveries != recoveries {
 			record.Recoveries, record.Owner = recoveries, ""
-			record.Progress = clustermap.FollowerProgress{Suspension: record.Progress.Suspension}
+			record.Progress = discardProgress(&record.Progress)
 		}
 		valid = append(valid, record)
 	}
 	return valid, obsoleteIDs
+}
+
+func discardProgress(progress *clustermap.FollowerProgress) clustermap.FollowerProgress {
+	return clustermap.FollowerProgress{
+		DiscardedCursor: cmp.Or(progress.Cursor, progress.DiscardedCursor), Origins: progress.Origins,
+		Deletes: progress.Deletes, Suspension: progress.Suspension, DeleteCounts: progress.DeleteCounts,
+		ConfiguredAt: progress.ConfiguredAt, StandbyCluster: progress.StandbyCluster,
+	}
 }
 
 func (t followerTable) findUnusedID() (id uint32) {
@@ -105,7 +112,7 @@ func validateFollower(current *state, follower *clustermap.Follower) error {
 	case !exists:
 		return errBucketNotFound
 	case !bucket.Backup.FailedOverAt.IsZero():
-		return newInvalidError("the bucket %q has failed over to this cluster, so it follows no source until `stripeseal backup reset`", follower.Bucket)
+		return newInvalidError("the bucket %q %s, so it follows no source until `stripeseal backup reset`", follower.Bucket, protocol.FailedOverMessage)
 	case follower.Owner == "" || follower.Partition < 1 || follower.Partition > follower.PartitionCount || follower.PartitionCount > maxFollowerCount:
 		return newInvalidError("the follower %v needs an owner, and one of at most %d partitions", follower.FollowerName, maxFollowerCount)
 	case len(encoded) > protocol.MaxFollowerSize:
@@ -117,7 +124,7 @@ func validateFollower(current *state, follower *clustermap.Follower) error {
 // checkNewFollower refuses a follower that would write the keys of another.
 func (t followerTable) checkNewFollower(added *clustermap.Follower) error {
 	for _, other := range t {
-		isOverlapping := other.Bucket == added.Bucket && (strings.HasPrefix(other.Prefix, added.Prefix) || strings.HasPrefix(added.Prefix, other.Prefix))
+		isOverlapping := other.Bucket == added.Bucket && clustermap.ArePrefixesNested(other.Prefix, added.Prefix)
 		if isOverlapping && (other.Prefix != added.Prefix || other.PartitionCount != added.PartitionCount || other.Source != added.Source) {
 			return newInvalidError("%v already follows %q; to change the source, the prefix or the number of partitions, stop its followers and run `stripeseal backup reset`",
 				other.FollowerName, other.Source)
@@ -149,6 +156,8 @@ func planFollower(current *state, table followerTable, request *protocol.Followe
 		// A recovery of the control group keeps only the map, so a suspension may have been lost.
 		if version := current.Buckets[requested.Bucket].Backup.Version; version != 0 && clustermap.GetGeneration(version) != clustermap.GetGeneration(current.Version) {
 			record.Progress.Suspension = "a forced recovery of this cluster has lost the follower's state"
+		} else {
+			record.Progress.Cursor, record.Progress.IsComparing = requested.Progress.Cursor, requested.Progress.IsComparing
 		}
 	}
 	switch isOwner := record.Owner == requested.Owner; {
@@ -165,6 +174,14 @@ func planFollower(current *state, table followerTable, request *protocol.Followe
 
 func (l *leader) commitFollower(request *protocol.FollowerRequest) (stored *clustermap.Follower, err error) {
 	confirmation := l.group.replica.ConfirmLeadership(l.term)
+	if request.ListsOrigins {
+		if failure := confirmation.Wait(); failure != nil {
+			return nil, failure
+		}
+		return &clustermap.Follower{Progress: clustermap.FollowerProgress{
+			Origins: l.group.getFollowers().listOrigins(&l.group.getState().Map, request.Follower.FollowerName),
+		}}, nil
+	}
 	err = l.commit(func(current *state) (entry command, err error) {
 		stored, entry.Followers, err = planFollower(current, l.group.getFollowers(), request, l.config.Scheduler.WallTime())
 		if entry.Followers != nil {
@@ -178,9 +195,30 @@ func (l *leader) commitFollower(request *protocol.FollowerRequest) (stored *clus
 		return nil, err
 	}
 	response := *stored
-	table, _ := l.group.getFollowers().selectValid(&l.group.getState().Map)
+	current := &l.group.getState().Map
+	table, _ := l.group.getFollowers().selectValid(current)
 	response.Summary = table.summarizeBackup(stored.FollowerName)
+	response.Summary.BackupVersion = current.Buckets[stored.Bucket].Backup.Version
 	return &response, nil
+}
+
+// listOrigins returns those of the followers that may write the directory of name.
+func (t followerTable) listOrigins(current *clustermap.Map, name clustermap.FollowerName) (origins []clustermap.Origin) {
+	if !current.Buckets[name.Bucket].Backup.FailedOverAt.IsZero() {
+		return nil
+	}
+	t, _ = t.selectValid(current)
+	for _, record := range t {
+		if record.Bucket != name.Bucket || !clustermap.ArePrefixesNested(record.Prefix, name.Prefix) {
+			continue
+		}
+		for _, origin := range record.Progress.Origins {
+			if !slices.Contains(origins, origin) {
+				origins = append(origins, origin)
+			}
+		}
+	}
+	return origins
 }
 
 // planBackupBucket returns the change of the map that accompanies a saved record, or nil.
@@ -203,6 +241,10 @@ func (t followerTable) summarizeBackup(name clustermap.FollowerName) (summary cl
 		return summary
 	}
 	summary.CompleteUntil = slices.MinFunc(t, func(a, b followerRecord) int { return a.Progress.CompleteUntil.Compare(b.Progress.CompleteUntil) }).Progress.CompleteUntil
+	getCopiedUntil := func(record followerRecord) time.Time {
+		return cmp.Or(record.Progress.CopiedUntil, record.Progress.CompleteUntil)
+	}
+	summary.CopiedUntil = getCopiedUntil(slices.MinFunc(t, func(a, b followerRecord) int { return getCopiedUntil(a).Compare(getCopiedUntil(b)) }))
 	summary.HasAllDeletes = !summary.CompleteUntil.IsZero() && !slices.ContainsFunc(t, func(record followerRecord) bool {
 		return !record.Progress.Deletes || record.Progress.Suspension != "" || len(record.Progress.DeleteScans) > 0
 	})

@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
 )
@@ -20,6 +22,41 @@ func (s standbyCredentials) replace(bucket string, credentials map[string]cluste
 		delete(s, bucket)
 	}
 	return s
+}
+
+// maxRevokedCount bounds accessRecord.Revoked.
+const maxRevokedCount = 1024
+
+// revokedCredential keeps a failover from enabling a credential that was revoked here, but not at the follower's source.
+type revokedCredential struct {
+	// KeyHash is that of the access key. Bucket is that of the credential.
+	KeyHash uint64 `json:"key_hash"`
+	Bucket  string `json:"bucket,omitempty"`
+}
+
+func (a *accessRecord) isRevoked(accessKey string) bool {
+	keyHash := xxh3.HashString(accessKey)
+	return slices.ContainsFunc(a.Revoked, func(revoked revokedCredential) bool { return revoked.KeyHash == keyHash })
+}
+
+// revokeStandby removes a credential of current from the standby of every bucket, and keeps it from being stored again.
+func revokeStandby(current *state, access *accessRecord, accessKey string) {
+	for bucket, credentials := range access.Standby {
+		if _, isCopied := credentials[accessKey]; isCopied {
+			credentials = cloneMap(credentials)
+			delete(credentials, accessKey)
+			access.Standby = access.Standby.replace(bucket, credentials)
+		}
+	}
+	if credential := current.Credentials[accessKey]; current.HasLevel(clustermap.Level4) && credential.MayBeCopied(credential.Bucket) {
+		kept := access.Revoked[max(len(access.Revoked)+1-maxRevokedCount, 0):]
+		access.Revoked = append(slices.Clip(kept), revokedCredential{KeyHash: xxh3.HashString(accessKey), Bucket: credential.Bucket})
+	}
+}
+
+// forgetRevocations ends a failback, in which the operator has revoked what the failover of bucket had enabled.
+func forgetRevocations(access *accessRecord, bucket string) {
+	access.Revoked = slices.DeleteFunc(slices.Clone(access.Revoked), func(revoked revokedCredential) bool { return revoked.Bucket == "" || revoked.Bucket == bucket })
 }
 
 // mayStoreStandby requires the administrator of all that a failover would change.
@@ -42,12 +79,19 @@ func planStandby(current *state, name string, bucket *clustermap.Bucket, standby
 			return nil, newInvalidError("the copied credential %s has an administrative verb, or is for another bucket than %q", accessKey, name)
 		}
 	}
-	bucket.Backup.Standby, bucket.Backup.CredentialCount = standby.Settings, len(standby.Credentials)
-	if stored := current.access.Standby[name]; len(stored)+len(standby.Credentials) == 0 || reflect.DeepEqual(stored, standby.Credentials) {
+	credentials := cloneMap(standby.Credentials)
+	maps.DeleteFunc(credentials, func(accessKey string, _ clustermap.Credential) bool {
+		_, isStored := current.access.Standby[name][accessKey]
+		return current.access.isRevoked(accessKey) || standby.OnlyRevokes && !isStored
+	})
+	if bucket.Backup.CredentialCount = len(credentials); !standby.OnlyRevokes {
+		bucket.Backup.Standby = standby.Settings
+	}
+	if stored := current.access.Standby[name]; len(stored)+len(credentials) == 0 || reflect.DeepEqual(stored, credentials) {
 		return nil, nil
 	}
 	access := current.access
-	access.Standby = access.Standby.replace(name, standby.Credentials)
+	access.Standby = access.Standby.replace(name, credentials)
 	return &access, nil
 }
 
@@ -60,8 +104,10 @@ func activateSettings(bucket *clustermap.Bucket) (needsLock bool) {
 	if !bucket.Quota.IsSet() {
 		bucket.Quota = standby.Quota
 	}
-	bucket.Backup.Standby = clustermap.StandbySettings{}
-	return standby.IsLocked && !bucket.Policy.IsLocked && (bucket.Policy.Retention != 0 || bucket.Policy.UndeletePeriod != 0)
+	// A lock needs a period, so it stays in the standby until the bucket has one.
+	needsLock, hasPeriod := standby.IsLocked && !bucket.Policy.IsLocked, bucket.Policy.Retention != 0 || bucket.Policy.UndeletePeriod != 0
+	bucket.Backup.Standby = clustermap.StandbySettings{IsLocked: needsLock && !hasPeriod}
+	return needsLock && hasPeriod
 }
 
 // activateCredentials replaces no credential that the cluster has.

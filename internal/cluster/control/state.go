@@ -51,6 +51,8 @@ type accessRecord struct {
 	Credentials map[string]clustermap.Credential `json:"credentials"`
 	// Standby needs feature level 3.
 	Standby standbyCredentials `json:"standby,omitempty"`
+	// Revoked needs feature level 4. It has the latest revocations of credentials that a follower could copy, oldest first.
+	Revoked []revokedCredential `json:"revoked,omitempty"`
 }
 
 // delta brings any state with a version from From onward to Version. Records are in ID order.

@@ -49,3 +49,6 @@ func (o WriteOptions) runFenceCheck() error {
 	}
 	return o.checkFence()
 }
+
+// RunFenceCheck runs the checks of ctx for a change that has no fence of a shard, such as one of the cluster map.
+func RunFenceCheck(ctx context.Context) error { return GetWriteOptions(ctx).runFenceCheck() }

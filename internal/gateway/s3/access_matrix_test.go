@@ -45,6 +45,10 @@ func (emptyUploadStore) ListSlideRanges(context.Context, string, []tile.SlideRan
 	return protocol.SlideRangePage{}, nil
 }
 
+func (emptyUploadStore) ListOrigins(context.Context, string, string) ([]clustermap.Origin, error) {
+	return nil, nil
+}
+
 // accessRule is a request, and the credentials that may send it.
 type accessRule struct {
 	// line is the method and the target, with the parameters that Version 2 signs in order. unsigned is the others.
@@ -93,6 +97,7 @@ func listAccessRules(t *testing.T) []accessRule {
 		{"POST /tiles?ranges", "", string(wire.AppendCBOR(nil, []tile.SlideRange{{Prefix: "study-10/"}})), "list", nameScope, false},
 		{"POST /tiles?fence-prefix=study-10/", "", "", writers + " delete", nameScope, false},
 		{"GET /tiles?changes", "&prefix=study-10/", "", "list", nameScope, false},
+		{"GET /tiles?origins", "&prefix=study-10/", "", "list", nameScope, false},
 		{"GET /tiles?configuration", "", "", "admin backup", bucketScope, false},
 		{"GET /tiles?audit-log", "", "", "admin audit", 0, false},
 		{"GET /tiles?location", "", "", anyVerb, otherNameScope, false},

@@ -66,6 +66,7 @@ var operations = []operation{
 	{bucketResource, http.MethodGet, changesParameter, changesParameters, "", nil, (*request).readChanges},
 	{bucketResource, http.MethodGet, configurationParameter, []string{publicKeyParameter}, "", nil, (*request).getConfiguration},
 	{bucketResource, http.MethodGet, auditLogParameter, []string{"start-after", "key"}, "", nil, (*request).readAuditLog},
+	{bucketResource, http.MethodGet, originsParameter, []string{"prefix"}, "", nil, (*request).listOrigins},
 	{bucketResource, http.MethodGet, "location", nil, "", nil, (*request).getLocation},
 	{bucketResource, http.MethodGet, "versioning", nil, "", nil, (*request).getVersioning},
 	{bucketResource, http.MethodGet, "lifecycle", nil, clustermap.VerbAdmin, nil, (*request).getLifecycle},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -27,9 +28,14 @@ type Backup struct {
 	IncompleteSlides  []string `json:"incomplete_slides"`
 	HasUnlistedSlides bool     `json:"has_unlisted_slides,omitempty"`
 	FailedTileCount   int      `json:"failed_tile_count"`
+	// ProtectedDirectories has those in which a hold or the retention keeps a tile that the source has deleted.
+	ProtectedDirectories []string `json:"protected_directories,omitempty"`
 	// HasOtherError is that of any partition. CredentialCount is the copied credentials that a failover enables.
 	HasOtherError   bool `json:"has_other_error,omitempty"`
 	CredentialCount int  `json:"credential_count"`
+	// ConfiguredAt is the last copy of the settings, holds and credentials. CopiesDeletes is false if any partition lacks --delete.
+	ConfiguredAt  time.Time `json:"configured_at,omitzero"`
+	CopiesDeletes bool      `json:"copies_deletes"`
 	// Standby is the copied settings that are not in force.
 	Standby clustermap.StandbySettings `json:"standby,omitzero"`
 	// Suspension is that of the first partition that has one.
@@ -56,12 +62,17 @@ func (b *Backup) GetName() string { return b.Bucket + "/" + b.Prefix }
 
 func (b *Backup) addFollower(follower *clustermap.Follower) {
 	progress := &follower.Progress
+	b.CopiesDeletes, b.ConfiguredAt = progress.Deletes && (b.CopiesDeletes || len(b.Partitions) == 0), cmp.Or(b.ConfiguredAt, progress.ConfiguredAt)
 	b.Partitions = append(b.Partitions, BackupPartition{
 		Number: follower.Partition, SavedAt: follower.SavedAt, CompleteUntil: progress.CompleteUntil,
 		IsComparing: progress.IsComparing, IsScanningForDeletes: len(progress.DeleteScans) > 0, Error: progress.Error,
 	})
 	for _, incomplete := range progress.IncompleteSlides {
 		b.IncompleteSlides = append(b.IncompleteSlides, incomplete.Slide)
+	}
+	_, sourcePrefix, _ := strings.Cut(follower.Source, "/")
+	for _, directory := range progress.ProtectedDirectories {
+		b.ProtectedDirectories = append(b.ProtectedDirectories, follower.Prefix+strings.TrimPrefix(directory, sourcePrefix))
 	}
 	b.HasUnlistedSlides = b.HasUnlistedSlides || !progress.HasUnlistedSlidesUntil.IsZero()
 	b.HasOtherError = b.HasOtherError || progress.HasOtherError
@@ -86,6 +97,7 @@ func summarizeBackups(followers []clustermap.Follower, buckets map[string]cluste
 	for index := range backups {
 		backup := &backups[index]
 		slices.Sort(backup.IncompleteSlides)
+		backup.ProtectedDirectories = slices.Compact(slices.Sorted(slices.Values(backup.ProtectedDirectories)))
 		slowest := slices.MinFunc(backup.Partitions, func(a, b BackupPartition) int { return a.CompleteUntil.Compare(b.CompleteUntil) })
 		if len(backup.Partitions) == backup.PartitionCount && !slowest.CompleteUntil.IsZero() {
 			backup.CompleteUntil, backup.LagSeconds = slowest.CompleteUntil, new(max(now.Sub(slowest.CompleteUntil), 0).Seconds())
@@ -148,6 +160,23 @@ func (s *Status) addBackupWarnings(backup *Backup) {
 	}
 }
 
+// printGaps writes what the backup lacks from before CompleteUntil.
+func (b *Backup) printGaps(table io.Writer) {
+	if b.Suspension != "" {
+		fmt.Fprintf(table, "\tit lacks the deletes, releases, settings and new credentials since its suspension: %s\n", escapeText(b.Suspension))
+	} else if !b.CopiesDeletes && len(b.Partitions) > 0 {
+		fmt.Fprintln(table, "\tit lacks the deletes, because a follower runs without --delete")
+	}
+	if b.HasOtherError && !b.ConfiguredAt.IsZero() {
+		fmt.Fprintf(table, "\tit may lack the holds, settings and revocations since %s\n", b.ConfiguredAt.Format(time.RFC3339))
+	} else if b.HasOtherError {
+		fmt.Fprintln(table, "\tits copy of the configuration, the audit log or the purges fails")
+	}
+	if b.FailedTileCount > 0 {
+		fmt.Fprintf(table, "\tit lacks %d later tiles that could not be copied\n", b.FailedTileCount)
+	}
+}
+
 // PrintDetails writes the backup as rows of a table, with at most maxSlideCount incomplete slides.
 func (b *Backup) PrintDetails(table io.Writer, maxSlideCount int) {
 	state := "not complete yet"
@@ -161,8 +190,9 @@ func (b *Backup) PrintDetails(table io.Writer, maxSlideCount int) {
 		state += fmt.Sprintf(", with %d credentials for a failover", b.CredentialCount)
 	}
 	fmt.Fprintf(table, "Backup:\t%q of %q is %s\n", b.GetName(), b.Source, state)
+	b.printGaps(table)
 	for _, partition := range b.Partitions {
-		if partition.Error != "" && b.IsFollowing() {
+		if partition.Error != "" {
 			fmt.Fprintf(table, "\tpartition %d/%d at %s: %s\n", partition.Number, b.PartitionCount, partition.SavedAt.Format(time.RFC3339), escapeText(partition.Error))
 		}
 	}
@@ -171,6 +201,9 @@ func (b *Backup) PrintDetails(table io.Writer, maxSlideCount int) {
 	}
 	if count := len(b.IncompleteSlides) - maxSlideCount; count > 0 {
 		fmt.Fprintf(table, "\t%d more incomplete slides are in status --json\n", count)
+	}
+	for _, directory := range b.ProtectedDirectories[:min(len(b.ProtectedDirectories), maxSlideCount)] {
+		fmt.Fprintf(table, "\ta hold or the retention keeps tiles in %q that the source has deleted\n", directory)
 	}
 	if b.HasUnlistedSlides {
 		fmt.Fprintln(table, "\tolder incomplete slides are not recorded; the change feed of this bucket shows which slides are completed")

@@ -197,8 +197,8 @@ func TestRecoveryOfABackupDiscardsItsProgress(t *testing.T) {
 			return nil
 		})
 		request.Follower.Sequence++
-		if stored, err := s.client.UpdateFollower(background, request); err != nil || stored == nil || stored.Owner != "" || stored.Progress.Cursor != "" {
-			s.Fatalf("a save after the recovery returned %+v and %v, expected no owner and no cursor", stored, err)
+		if stored, err := s.client.UpdateFollower(background, request); err != nil || stored == nil || stored.Owner != "" || stored.Progress.Cursor != "" || stored.Progress.DiscardedCursor != "cursor" {
+			s.Fatalf("a save after the recovery returned %+v and %v, expected no owner, and the cursor only as the discarded one", stored, err)
 		}
 	})
 }

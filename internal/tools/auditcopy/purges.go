@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/monitoring/audit"
 )
 
@@ -103,6 +104,9 @@ func (c *Copier) runPurges(ctx context.Context, purges []pendingPurge) error {
 		prefixes, keys = append(prefixes, purge.Prefix), append(keys, purge.key)
 	}
 	slices.Sort(prefixes)
+	if err := router.RunFenceCheck(ctx); err != nil {
+		return err
+	}
 	results, err := c.Store.PurgeBatch(ctx, c.DestinationBucket, slices.Compact(prefixes), !purges[0].IsWholeName)
 	if err != nil {
 		return err

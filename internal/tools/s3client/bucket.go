@@ -37,8 +37,10 @@ const (
 	maxBackoff = 5 * time.Second
 	// avoidanceTime is how long an endpoint that did not answer is skipped, unless all are. Trying a hung one
 	// again stalls the listing.
-	avoidanceTime          = 5 * time.Minute
-	maxIdleConnectionCount = 1024
+	avoidanceTime = 5 * time.Minute
+	// unavailableAvoidanceTime is that for one that has answered 503 to a request that another has then served.
+	unavailableAvoidanceTime = 10 * time.Second
+	maxIdleConnectionCount   = 1024
 )
 
 // Config selects a bucket. Requests are path-style.
@@ -74,6 +76,12 @@ type endpoint struct {
 	client *s3.Client
 	// avoidedUntil is in Unix nanoseconds.
 	avoidedUntil atomic.Int64
+	// isMisconfigured describes the error of the last request.
+	isMisconfigured atomic.Bool
+}
+
+func (e *endpoint) avoidFor(duration time.Duration) {
+	e.avoidedUntil.Store(time.Now().Add(duration).UnixNano())
 }
 
 // NewBucket validates config. It makes no request.
@@ -200,19 +208,32 @@ func (r *retrier) waitForRetry(ctx context.Context, timeout time.Duration) bool 
 
 // sendRequest retries send on the endpoints in turn. The library's retries would stay on one.
 func sendRequest[Output any](ctx context.Context, b *Bucket, send func(*endpoint) (Output, error)) (Output, error) {
+	var unavailable []*endpoint
 	for retries, target := (retrier{}), b.findLeader(ctx); ; target = nil {
 		if target == nil {
 			target = b.chooseEndpoint()
 		}
 		output, err := send(target)
 		if err == nil {
+			// Those endpoints have failed, and not the whole store.
+			for _, other := range unavailable {
+				other.avoidFor(unavailableAvoidanceTime)
+			}
 			target.avoidedUntil.Store(0)
 		}
-		if err == nil || ctx.Err() != nil || !isRetryable(err) {
+		if target.isMisconfigured.Store(isMisconfigured(err)); err == nil || ctx.Err() != nil {
 			return output, err
 		}
-		if getStatusCode(err) == 0 {
-			target.avoidedUntil.Store(time.Now().Add(avoidanceTime).UnixNano())
+		switch status := getStatusCode(err); {
+		case isMisconfigured(err) && slices.ContainsFunc(b.endpoints, func(other *endpoint) bool { return !other.isMisconfigured.Load() }):
+			target.avoidFor(avoidanceTime)
+			err = errors.New(err.Error()) // It is not permanent while another endpoint may work.
+		case !isRetryable(err):
+			return output, err
+		case status == 0:
+			target.avoidFor(avoidanceTime)
+		case status == http.StatusServiceUnavailable:
+			unavailable = append(unavailable, target)
 		}
 		if !retries.waitForRetry(ctx, b.config.Timeout) {
 			return output, err

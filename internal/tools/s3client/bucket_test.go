@@ -80,3 +80,28 @@ func TestEnsureBucketNamesTheCauseOfAFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestFaultyEndpointsAreAvoidedWhileAnotherServes(t *testing.T) {
+	var requestCount, unavailableCount atomic.Int32
+	untrusted := httptest.NewTLSServer(http.NotFoundHandler())
+	defer untrusted.Close()
+	unavailable := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		unavailableCount.Add(1)
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer unavailable.Close()
+	endpoints := []string{startEndpoint(t, &atomic.Bool{}, &requestCount), untrusted.URL, unavailable.URL}
+	bucket, err := NewBucket(Config{Endpoints: endpoints, Region: "region", Bucket: "source", AccessKey: "access", SecretKey: "secret", Timeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer bucket.Close()
+	for range 12 {
+		if _, err := bucket.FindEntry(t.Context(), ""); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if count := unavailableCount.Load(); count > 3 {
+		t.Errorf("the unavailable endpoint got %d of 12 requests", count)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -55,6 +56,19 @@ func (b *Bucket) ReadChanges(ctx context.Context, options client.ChangeOptions) 
 		return page, newResponseError(&http.Response{StatusCode: http.StatusNotImplemented}, errors.New("the response is not a page of a change feed"))
 	}
 	return page, nil
+}
+
+// ListOrigins is that of client.Client. A source of an earlier release has none.
+func (b *Bucket) ListOrigins(ctx context.Context, prefix string) ([]clustermap.Origin, error) {
+	body, err := b.sendQuery(ctx, http.MethodGet, url.Values{"origins": {""}, "prefix": {prefix}}, nil)
+	if getStatusCode(err) == http.StatusNotImplemented {
+		return nil, nil
+	}
+	var list protocol.OriginList
+	if err == nil && json.Unmarshal(body, &list) != nil {
+		err = errors.New("the response is not a list of origins")
+	}
+	return list.Origins, err
 }
 
 // expiredCursor is client.ErrCursorExpired with the source's message.

@@ -62,6 +62,9 @@ type bucketImporter struct {
 	guard *follower
 	// onCopied, unless nil, is called concurrently after each write.
 	onCopied func(objectCopy)
+	// onUnsettled gets each key that has appeared or vanished in the source between two reads, so that the destination
+	// may be left with a version from before both.
+	onUnsettled func(key string)
 	// failedDeleteCount is the part of progress.Summary.FailureCount that is no failed copy.
 	failedDeleteCount atomic.Int64
 }
@@ -94,7 +97,7 @@ func newBucketImporter(ctx context.Context, store *client.Client, job BucketImpo
 	markers := newMarkerQueue[s3client.Entry]()
 	i := &bucketImporter{
 		BucketImport: job, Tracker: progress.Tracker{Observer: markers.recordFailures(observer)}, store: store, markers: markers,
-		requests: semaphore.NewWeighted(int64(job.RequestCount)), objectMemory: semaphore.NewWeighted(maxObjectMemory),
+		requests: semaphore.NewWeighted(int64(job.RequestCount)), objectMemory: semaphore.NewWeighted(maxObjectMemory), onUnsettled: func(string) {},
 	}
 	i.getUnreadable = sync.OnceValues(func() (map[string]*clustermap.LegalHold, error) { return i.listUnreadable(ctx) })
 	return i
@@ -240,7 +243,7 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3client.Entr
 		case decisionExpired:
 			counts.ExpiredCount++
 		case decisionNewer:
-			i.AddFailure(planned.listed.Key, errNewer)
+			i.AddFailure(planned.listed.Key, newNewerError(planned.listed, now))
 		}
 	}
 	i.AddSummary(counts)
@@ -268,6 +271,13 @@ func (i *bucketImporter) listUnreadable(ctx context.Context) (map[string]*cluste
 		}
 	})
 	return unreadable, err
+}
+
+// addVanished counts a copy whose object the source has deleted since its listing.
+func (i *bucketImporter) addVanished(planned objectCopy) {
+	if i.AddSummary(progress.Summary{VanishedCount: 1}); !planned.condition.IfAbsent {
+		i.onUnsettled(planned.listed.Key)
+	}
 }
 
 func (i *bucketImporter) addCopied(copied objectCopy, isVerified bool) {

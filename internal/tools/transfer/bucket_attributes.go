@@ -12,12 +12,17 @@ import (
 	"stripeseal/internal/tools/s3client"
 )
 
-// compareFutureAttributes reports for each entry whether it is dated after now, and its copy in existing has the same
-// content but may have other attributes. A copy does not keep such a time, so the times cannot show a change.
+// hasTruncatedTime reports whether existing may be a copy of listed from a listing with whole seconds.
+func hasTruncatedTime(existing *client.Info, listed s3client.Entry) bool {
+	return listed.ModifiedAt.Nanosecond() != 0 && existing.ModifiedAt.Equal(listed.ModifiedAt.Truncate(time.Second))
+}
+
+// compareFutureAttributes reports for each entry whether it is dated after now or hasTruncatedTime, and its copy in existing
+// has the same content but may have other attributes. The times cannot show a change of such a copy.
 func (i *bucketImporter) compareFutureAttributes(ctx context.Context, entries []s3client.Entry, existing []client.Result, now time.Time) []bool {
 	var indexes []int
 	for index, listed := range entries {
-		if listed.ModifiedAt.After(now) && existing[index].Err == nil && hasContent(&existing[index].Info, listed) {
+		if stored := &existing[index]; stored.Err == nil && (listed.ModifiedAt.After(now) || hasTruncatedTime(&stored.Info, listed)) && hasContent(&stored.Info, listed) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
-	"stripeseal/internal/tools/progress"
 	"stripeseal/internal/tools/s3client"
 )
 
@@ -57,9 +56,8 @@ func (i *bucketImporter) readTiles(ctx context.Context, reads *errgroup.Group, c
 		if headers != nil && i.acceptTile(target, headers) == nil {
 			continue
 		}
-		// A follower gets the event of this delete, and any later put.
 		if isAbsent[index] && i.guard != nil {
-			i.AddSummary(progress.Summary{VanishedCount: 1})
+			i.addVanished(target.objectCopy)
 			continue
 		}
 		startLimited(ctx, reads, i.requests, 1, func() error {
@@ -124,7 +122,7 @@ func (i *bucketImporter) uploadCopies(ctx context.Context, copies []*tileCopy) e
 			i.addCopied(target.objectCopy, target.isVerified)
 		case isConflict(result.Err):
 			conflicts = append(conflicts, target.listed)
-		case isFatalWriteError(result.Err) || client.IsTransient(result.Err):
+		case i.isFatalCopyError(result.Err) || client.IsTransient(result.Err):
 			return fmt.Errorf("write %q: %w", target.key, result.Err)
 		default:
 			i.AddFailure(target.listed.Key, result.Err)
@@ -151,4 +149,10 @@ func isFatalWriteError(err error) bool {
 	isDenied := errors.Is(err, client.ErrDenied) && !isKeyProtected(err)
 	_, isUnconfirmed := errors.AsType[unconfirmedError](err)
 	return isUnconfirmed || isDenied || errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrFull) || errors.Is(err, client.ErrNoSuchBucket) || errors.Is(err, context.Canceled)
+}
+
+// isFatalCopyError lets a follower continue without space, since the deletes that free some may come later.
+func (i *bucketImporter) isFatalCopyError(err error) bool {
+	lacksSpace := errors.Is(err, client.ErrFull) || errors.Is(err, client.ErrQuotaExceeded)
+	return isFatalWriteError(err) && (i.guard == nil || !lacksSpace)
 }

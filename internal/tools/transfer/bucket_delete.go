@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -246,29 +247,37 @@ func (i *bucketImporter) deleteIfAbsent(ctx context.Context, relativeKeys []stri
 	if err != nil {
 		return err
 	}
-	for index, key := range keys {
+	_, err = i.deleteTiles(ctx, keys)
+	return err
+}
+
+// deleteTiles returns how many of relativeKeys it has deleted or may have, also with an error.
+func (i *bucketImporter) deleteTiles(ctx context.Context, relativeKeys []string) (possibleCount int, failure error) {
+	keys := make([]string, len(relativeKeys))
+	for index, key := range relativeKeys {
 		keys[index] = i.Destination.Prefix + key
 	}
 	results := make([]client.Result, len(keys))
 	if i.OnDryRun == nil && len(keys) > 0 {
-		if results, err = i.deleteConfirmed(ctx, keys); err != nil {
-			return err
-		}
+		results, _ = runWithRetries(ctx, keys, func(keys []string) []client.Result { return i.store.DeleteBatch(ctx, i.Destination.Bucket, keys) })
 	}
 	for index, result := range results {
+		if result.Err == nil || errors.Is(result.Err, client.ErrUnknownOutcome) {
+			possibleCount++
+		}
 		switch {
-		case isFatalWriteError(result.Err) || client.IsTransient(result.Err):
-			return fmt.Errorf("delete %q: %w", keys[index], result.Err)
-		case result.Err != nil:
+		case result.Err == nil:
+			if i.AddSummary(progress.Summary{DeletedCount: 1}); i.OnDryRun != nil {
+				i.OnDryRun("delete", keys[index])
+			}
+		case isFatalWriteError(result.Err) || client.IsTransient(result.Err) || ctx.Err() != nil:
+			failure = cmp.Or(failure, fmt.Errorf("delete %q: %w", keys[index], result.Err))
+		default:
 			i.failedDeleteCount.Add(1)
 			i.AddFailure(keys[index], deleteError{fmt.Errorf("delete: %w", result.Err)})
-			continue
-		case i.OnDryRun != nil:
-			i.OnDryRun("delete", keys[index])
 		}
-		i.AddSummary(progress.Summary{DeletedCount: 1})
 	}
-	return nil
+	return possibleCount, failure
 }
 
 // selectAbsent returns those of relativeKeys that a read does not find in the source.

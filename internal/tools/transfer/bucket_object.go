@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
-	"stripeseal/internal/tools/progress"
 	"stripeseal/internal/tools/s3client"
 )
 
@@ -37,7 +36,7 @@ func getObjectMemory(listed s3client.Entry) int64 {
 func (i *bucketImporter) repeatCopy(ctx context.Context, planned objectCopy, failure error) error {
 	key, deadline := planned.listed.Key, time.Now().Add(retryTimeout)
 	for attemptCount := 1; failure != nil; attemptCount++ {
-		if isFatalWriteError(failure) || ctx.Err() != nil || client.IsTransient(failure) && time.Now().After(deadline) && attemptCount >= maxCopyAttemptCount {
+		if i.isFatalCopyError(failure) || ctx.Err() != nil || client.IsTransient(failure) && time.Now().After(deadline) && attemptCount >= maxCopyAttemptCount {
 			return fmt.Errorf("copy %q: %w", key, cmp.Or(ctx.Err(), failure))
 		}
 		listed, err := i.Source.FindEntry(ctx, key)
@@ -48,7 +47,7 @@ func (i *bucketImporter) repeatCopy(ctx context.Context, planned objectCopy, fai
 		if mayDiffer && (listed == nil || listed.Key != key) {
 			// An error leaves the key to the listing, and then to the report of failure.
 			if isAbsent, _ := i.Source.IsAbsent(ctx, key); isAbsent {
-				i.AddSummary(progress.Summary{VanishedCount: 1})
+				i.addVanished(planned)
 				return nil
 			}
 			listed, err = i.Source.FindKey(ctx, key)

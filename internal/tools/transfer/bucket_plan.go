@@ -22,6 +22,16 @@ const sourceETagName = "stripeseal-source-etag"
 
 var errNewer = errors.New("the destination has a different version that may be newer; --overwrite-newer replaces it")
 
+// errDatedAhead accompanies errNewer while the source's time is in the future, and so shows no order.
+var errDatedAhead = errors.New("the source's version is dated in the future")
+
+func newNewerError(listed s3client.Entry, now time.Time) error {
+	if listed.ModifiedAt.After(now) {
+		return fmt.Errorf("%w (%w)", errNewer, errDatedAhead)
+	}
+	return errNewer
+}
+
 // objectCopy is the copy of one version of an object.
 type objectCopy struct {
 	listed s3client.Entry
@@ -81,7 +91,7 @@ func (p copyPolicy) decideCopy(planned objectCopy, existing *client.Info, now ti
 		switch {
 		case p.rewritesEqual && order == 0 && hasContent(existing, listed):
 		// Without an ETag, only an equal time shows that the content is the same.
-		case hasContent(existing, listed) && !planned.hasOtherAttributes && (order == 0 || (isProtected || isInFuture || p.hasRetention && order < 0) && listed.ETag != ""):
+		case hasContent(existing, listed) && !planned.hasOtherAttributes && (order == 0 || (isProtected || isInFuture || hasTruncatedTime(existing, listed) || p.hasRetention && order < 0) && listed.ETag != ""):
 			return decisionCurrent
 		case isProtected:
 			return decisionNewer

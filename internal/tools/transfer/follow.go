@@ -26,9 +26,7 @@ const (
 	// A round takes pages of the feed until it has maxRoundRangeCount ranges.
 	maxRoundRangeCount = 1 << 16
 	// minRoundSlideCount is the least follower.slideLimit.
-	minRoundSlideCount = 256
-	// Failed tiles are tried again after retryDelayFactor times the interval, or the duration of a longer round.
-	retryDelayFactor      = 6
+	minRoundSlideCount    = 256
 	maxLoggedFailureCount = 10
 	maxTextLength         = 1000
 )
@@ -39,6 +37,14 @@ var errUnclaimed = errors.New("the follower's state has been reset")
 // permanentError ends the follower.
 type permanentError struct{ error }
 
+func (e permanentError) Unwrap() error { return e.error }
+
+// supersededError ends a follower that must not be restarted, because another process or a failover has taken its place.
+type supersededError struct{ error }
+
+// ExitCode implements kong.ExitCoder. deploy/stripeseal-follow@.service names it.
+func (supersededError) ExitCode() int { return 3 }
+
 // Follow describes the continuous copy of a directory of another Stripeseal cluster.
 type Follow struct {
 	BucketImport
@@ -48,6 +54,9 @@ type Follow struct {
 	Copies   []Copy
 	// AuditBucket, unless empty, gets a copy of the source's audit log.
 	AuditBucket string
+	// Tests set minSuspendedCount and maxPendingCount. 0 means minSuspendedLoss and maxPendingKeyCount.
+	minSuspendedCount int64
+	maxPendingCount   int
 }
 
 // follower is used by one goroutine, except for its atomic fields.
@@ -56,27 +65,34 @@ type follower struct {
 	store *client.Client
 	// record has no Progress. Its Owner is empty until the process has claimed the stored record.
 	record clustermap.Follower
-	// progress may be ahead of what is stored. See saveProgress.
+	// claim is record at the time of its claim, or nil.
+	claim atomic.Pointer[clustermap.Follower]
+	// destination is the Origin that the destination is for other followers.
+	destination clustermap.Origin
+	// progress may be ahead of what is stored. See saveRecord.
 	progress clustermap.FollowerProgress
 	// roundCursor is the one after the changes of the last round that has begun.
 	roundCursor string
-	// safeCursor and safeUntil are those of progress when failedKeys was last empty.
-	safeCursor  string
-	safeUntil   time.Time
-	failedKeys  map[string]bool
-	nextRetryAt time.Time
+	pending     pendingSet
+	// deletedAtLastCount is the day's deletes when the partition's tiles were last counted.
+	deletedAtLastCount int64
 	// incomplete has the last change of each incomplete slide, by its name in the destination.
 	incomplete map[string]time.Time
 	// slideLimit bounds the whole slides of a round, so that a comparison saves its cursor often. It grows while they are small.
 	slideLimit int
 	// scanned is the rest of the running delete scan's page, or nil.
-	scanned               *client.ChangePage
-	isScanning, isCopying bool
+	scanned        *client.ChangePage
+	protectedRetry protectedRetry
+	isCopying      bool
 	// hasReadFeed means that the source has accepted a request of this process, so that its refusals are taken as temporary.
 	hasReadFeed bool
 	// pendingHolds is keyed by getHoldIdentity. storedStandby is nil if unknown.
-	pendingHolds  map[client.LegalHold]pendingHold
-	storedStandby *protocol.Standby
+	pendingHolds     map[client.LegalHold]pendingProtection
+	pendingRetention *pendingRetention
+	storedStandby    *protocol.Standby
+	standbyStoredAt  time.Time
+	// mayHaveStaleHold means that the destination may have a copied hold that the source has released since.
+	mayHaveStaleHold bool
 	// configuration is the last one of the source.
 	configuration s3client.Configuration
 	// configurationError is that of the last copyConfiguration, which does not stop the copies of tiles.
@@ -93,6 +109,7 @@ func FollowBucket(ctx context.Context, store *client.Client, job Follow) error {
 		return err
 	}
 	job.Source.PrepareToFollow()
+	job.minSuspendedCount, job.maxPendingCount = cmp.Or(job.minSuspendedCount, minSuspendedLoss), cmp.Or(job.maxPendingCount, maxPendingKeyCount)
 	f := &follower{Follow: job, store: store, slideLimit: minRoundSlideCount}
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -152,6 +169,9 @@ func (f *follower) runCycle(ctx context.Context) (hasMore bool, err error) {
 	if err == nil && !hasMore {
 		err = f.scanForDeletes(ctx, deadline)
 	}
+	if err == nil && !hasMore {
+		hasMore = f.rewindToOverflow()
+	}
 	if _, isUnconfirmed := errors.AsType[unconfirmedError](err); isUnconfirmed && f.handleRefusedCursor(err) {
 		hasMore, err = true, nil
 	}
@@ -183,19 +203,21 @@ func limitText(text string) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxTextLength)], "")
 }
 
-// readChanges joins pages of the feed. It starts a comparison if the source refuses the cursor.
-func (f *follower) readChanges(ctx context.Context) (joined client.ChangePage, err error) {
+// readChanges joins pages of the feed from cursor on. They are either all of the present slides, or all of later changes.
+func (f *follower) readChanges(ctx context.Context, cursor string) (joined client.ChangePage, isListing bool, err error) {
+	info, err := client.DescribeCursor(cursor)
+	if err != nil {
+		return joined, false, err
+	}
 	options := client.ChangeOptions{
-		Cursor: f.progress.Cursor, Prefix: f.SourceLocation.Prefix, IsSynced: true,
+		Cursor: cursor, Prefix: f.SourceLocation.Prefix, IsSynced: !info.IsListing, IsPresentOnly: info.IsListing,
 		PartitionIndex: f.Partition.Index, PartitionCount: f.Partition.Count,
 	}
 	joined.HasMore = true
 	for rangeCount, slideCount := 0, 0; joined.HasMore && rangeCount < maxRoundRangeCount && slideCount < f.slideLimit; {
 		page, err := f.Source.ReadChanges(ctx, options)
-		if f.handleRefusedCursor(err) {
-			return client.ChangePage{HasMore: true}, nil
-		} else if err != nil {
-			return joined, fmt.Errorf("read the change feed of the source: %w", err)
+		if err != nil {
+			return joined, false, unconfirmedError{fmt.Errorf("read the change feed of the source: %w", err)}
 		}
 		for _, change := range page.Changes {
 			if rangeCount += len(change.Ranges); len(change.Ranges) == 0 {
@@ -205,12 +227,16 @@ func (f *follower) readChanges(ctx context.Context) (joined client.ChangePage, e
 		page.Changes, options.Cursor, f.hasReadFeed = append(joined.Changes, page.Changes...), page.Cursor, true
 		joined = page
 	}
-	return joined, nil
+	joined.HasMore = joined.HasMore || info.IsListing
+	return joined, info.IsListing, nil
 }
 
 // copyChanges advances f.progress by one round.
 func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
-	page, err := f.readChanges(ctx)
+	page, isListing, err := f.readChanges(ctx, f.progress.Cursor)
+	if err == nil {
+		err = f.updateOrigins(ctx, page.Cursor)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -222,11 +248,7 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 		}
 	}
 	f.configurationError = f.copyConfiguration(ctx, page.CompleteUntil)
-	var retriedKeys []string
-	if time.Now().After(f.nextRetryAt) {
-		retriedKeys = slices.Collect(maps.Keys(f.failedKeys))
-	}
-	finished, err := f.runRound(ctx, page.Changes, retriedKeys)
+	foundCount, err := f.runRound(ctx, roundPlan{changes: page.Changes, retriedKeys: f.pending.listDueKeys(time.Now()), isListing: isListing})
 	if err != nil {
 		return false, err
 	}
@@ -236,18 +258,14 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 	f.isCopying = false
 	for _, change := range page.Changes {
 		if change.IsPurge {
-			f.requestDeleteScan(change.Slide)
+			f.requestDeleteScan(change.Slide, false)
 		}
 	}
-	if page.HasMore && finished.foundCount < maxRoundRangeCount {
+	if page.HasMore && foundCount < maxRoundRangeCount {
 		f.slideLimit = min(2*max(f.slideLimit, len(page.Changes)), maxRoundRangeCount)
 	} else {
 		f.slideLimit = max(f.slideLimit/2, minRoundSlideCount)
 	}
-	if f.progress.IsComparing {
-		finished.addedCount = finished.foundCount
-	}
-	addTiles(&f.progress, finished.addedCount, time.Now())
 	f.progress.Cursor, f.progress.IsComparing = page.Cursor, f.progress.IsComparing && page.HasMore
 	if !page.CompleteUntil.IsZero() {
 		f.progress.CompleteUntil = page.CompleteUntil
@@ -255,26 +273,25 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 	return page.HasMore, nil
 }
 
-// runRound updates f.failedKeys if it succeeds.
-func (f *follower) runRound(ctx context.Context, changes []client.Change, retriedKeys []string) (*round, error) {
-	if len(changes) == 0 && len(retriedKeys) == 0 {
-		return &round{}, nil
+// runRound updates f.pending if it succeeds. foundCount is the source's tiles in the changed ranges.
+func (f *follower) runRound(ctx context.Context, plan roundPlan) (foundCount int64, err error) {
+	if len(plan.changes) == 0 && len(plan.retriedKeys) == 0 {
+		return 0, nil
 	}
-	startedAt := time.Now()
-	current, err := f.newRound(ctx)
-	if err == nil {
-		err = current.applyChanges(ctx, changes, retriedKeys)
+	startedAt, start := time.Now(), f.newCheckpoint(plan.scan != nil)
+	var current *round
+	if err := f.runAsOwner(ctx, func(ctx context.Context) (err error) {
+		if current, err = f.newRound(ctx, plan); err != nil {
+			return err
+		}
+		return current.applyChanges(ctx)
+	}); err != nil {
+		return 0, err
 	}
-	if err != nil {
-		return nil, err
-	}
-	if len(retriedKeys) > 0 || len(f.failedKeys) == 0 {
-		clear(f.failedKeys)
-		f.nextRetryAt = time.Now().Add(retryDelayFactor * max(f.Interval, time.Since(startedAt)))
-	}
-	maps.Copy(f.failedKeys, current.newFailures)
+	f.pending.recordRound(current, start, max(f.Interval, time.Since(startedAt)))
+	f.addProtectedDirectories(slices.Collect(maps.Keys(current.protectedDirectories)))
 	summary := current.importer.Summary
-	f.Logger.Info("round", "changes", len(changes), "copied", summary.CopiedCount, "bytes", summary.CopiedBytes, "deleted", summary.DeletedCount,
-		"retained", current.retainedCount, "failed", len(current.newFailures), "duration", time.Since(startedAt).Round(time.Millisecond))
-	return current, nil
+	f.Logger.Info("round", "changes", len(plan.changes), "copied", summary.CopiedCount, "bytes", summary.CopiedBytes, "deleted", summary.DeletedCount,
+		"retained", current.retainedCount, "failed", len(current.unfinished)+current.overflowCount, "duration", time.Since(startedAt).Round(time.Millisecond))
+	return current.foundCount, nil
 }

@@ -26,14 +26,14 @@ func (f *follower) copyAuditLog(ctx context.Context, copier *auditcopy.Copier, i
 		}
 		err := ensureBucket(ctx, copier.Store, copier.AuditBucket)
 		if err == nil {
-			err = copier.CopyBatches(ctx)
+			err = f.runAsOwner(ctx, copier.CopyBatches)
 		}
 		if err != nil {
 			err = fmt.Errorf("copy the audit log: %w", err)
 		}
 		f.auditError.Store(&err)
 		if summary = f.summary.Load(); copier.RepeatsPurges && summary != nil && summary.HasAllDeletes && time.Now().After(nextPurgeAt) {
-			failure := copier.RepeatPurges(ctx, summary.CompleteUntil)
+			failure := f.runAsOwner(ctx, func(ctx context.Context) error { return copier.RepeatPurges(ctx, summary.CompleteUntil) })
 			if nextPurgeAt = time.Now().Add(purgeIntervalCount * interval); failure != nil {
 				// Each attempt can rewrite checkpoints.
 				nextPurgeAt, failure = time.Now().Add(purgeIntervalCount*purgeIntervalCount*interval), fmt.Errorf("repeat a purge: %w", failure)

@@ -1,12 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 
 	"stripeseal/client"
@@ -15,7 +15,7 @@ import (
 	"stripeseal/internal/transport/protocol"
 )
 
-// This file copies a bucket's settings, legal holds and credentials.
+// This file copies a bucket's settings and credentials.
 
 // Copy names something that a follower copies besides tiles.
 type Copy string
@@ -28,19 +28,49 @@ const (
 	CopyPurges      Copy = "purges"
 )
 
-const (
-	// copiedReasonPrefix marks the holds that a follower has set, which are the only ones that it releases.
-	copiedReasonPrefix = "copied from the source: "
-	maxReasonLength    = 1024
-	// maxHoldDelay bounds the wait of a hold for the overwrites that preceded it.
-	maxHoldDelay = 5 * time.Minute
-)
+// standbyIntervalCount is the intervals after which an unchanged standby is stored again, because a revocation at the
+// destination removes credentials from it.
+const standbyIntervalCount = 12
 
-// pendingHold is a hold of the source that the destination lacks.
-type pendingHold struct {
+// pendingProtection is a legal hold or a retention of the source that the destination lacks. It would deny the changes
+// that preceded it, so it waits until every partition has those.
+type pendingProtection struct {
 	seenAt time.Time
+	// previousUntil is the follower's CompleteUntil at seenAt, which must not advance without the protection.
+	previousUntil time.Time
 	// completeUntil is that of the first synced read of the feed after seenAt, or zero.
 	completeUntil time.Time
+}
+
+type pendingRetention struct {
+	pendingProtection
+	period time.Duration
+}
+
+// advanceProtection is called once in each round, with the time of its page. It reports whether the protection may be set.
+func (f *follower) advanceProtection(pending *pendingProtection, completeUntil time.Time) (isReady bool) {
+	if pending.seenAt.IsZero() {
+		pending.seenAt, pending.previousUntil = time.Now(), f.progress.CompleteUntil
+	} else if pending.completeUntil.IsZero() {
+		pending.completeUntil = completeUntil
+	}
+	summary := f.getSummary()
+	return !pending.completeUntil.IsZero() && !cmp.Or(summary.CopiedUntil, summary.CompleteUntil).Before(pending.completeUntil)
+}
+
+// limitByPendingProtections does not limit completeUntil while status reports a failed copy of the configuration, or under a
+// control leader without BackupSummary.CopiedUntil, for which the protections would then wait forever.
+func (f *follower) limitByPendingProtections(completeUntil time.Time) time.Time {
+	if summary := f.summary.Load(); f.configurationError != nil || summary != nil && summary.BackupVersion == 0 {
+		return completeUntil
+	}
+	for _, pending := range f.pendingHolds {
+		completeUntil = getEarlierTime(completeUntil, pending.previousUntil)
+	}
+	if f.pendingRetention != nil && f.progress.Suspension == "" {
+		completeUntil = getEarlierTime(completeUntil, f.pendingRetention.previousUntil)
+	}
+	return completeUntil
 }
 
 func (j *Follow) isCopied(copied Copy) bool { return slices.Contains(j.Copies, copied) }
@@ -88,94 +118,48 @@ func (f *follower) checkCopies(ctx context.Context) error {
 }
 
 // copyConfiguration follows the read of a round's changes, and precedes their copies. Every partition releases holds, since
-// its deletes need that. The first one copies the rest. A source that may have lost data only adds holds.
+// its deletes need that. The first one copies the rest. A source that may have lost data only adds holds, and
+// revokes credentials.
 func (f *follower) copyConfiguration(ctx context.Context, completeUntil time.Time) error {
 	isFirst, isSuspended := f.Partition.Index == 0, f.progress.Suspension != ""
 	if !f.isCopied(CopyHolds) && (!isFirst || !f.isCopied(CopySettings) && !f.isCopied(CopyCredentials)) {
 		return nil
 	}
+	// A hold that the first partition sets after this listing must not pass for one that the source has released.
+	var storedHolds []client.LegalHold
+	var holdError error
+	if f.mayHaveStaleHold = f.isCopied(CopyHolds); f.mayHaveStaleHold {
+		storedHolds, holdError = f.store.ListLegalHolds(ctx, f.Destination.Bucket, "")
+	}
 	source, err := f.readConfiguration(ctx)
 	if err == nil {
-		err = f.confirmWrite(ctx, true)
+		err = f.confirmSource(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	if f.isCopied(CopyHolds) {
-		err = f.copyHolds(ctx, source.LegalHolds, completeUntil)
-	}
-	if isFirst && !isSuspended && f.isCopied(CopySettings) {
-		err = errors.Join(err, f.copySettings(ctx, source.Bucket))
-	}
-	if isFirst && !isSuspended && (f.isCopied(CopySettings) || f.isCopied(CopyCredentials)) {
+	err = f.runAsOwner(ctx, func(ctx context.Context) error {
+		if f.isCopied(CopyHolds) && holdError == nil {
+			holdError = f.copyHolds(ctx, storedHolds, source.LegalHolds, completeUntil)
+		}
+		if isFirst && !isSuspended && f.isCopied(CopySettings) {
+			return errors.Join(holdError, f.copySettings(ctx, source.Bucket, completeUntil))
+		}
+		return holdError
+	})
+	if isFirst && (f.isCopied(CopySettings) || f.isCopied(CopyCredentials)) {
 		err = errors.Join(err, f.storeStandby(ctx, source))
 	}
 	if err != nil {
 		return fmt.Errorf("copy the configuration: %w", err)
+	} else if isFirst && !isSuspended {
+		f.progress.ConfiguredAt = time.Now().UTC()
 	}
 	return nil
 }
 
-func getHoldIdentity(hold client.LegalHold) client.LegalHold {
-	return client.LegalHold{Prefix: hold.Prefix, IsPartial: hold.IsPartial, Name: hold.Name}
-}
-
-// copyHolds sets a hold once every partition has the changes from before it, which it would otherwise deny.
-func (f *follower) copyHolds(ctx context.Context, sourceHolds []client.LegalHold, completeUntil time.Time) error {
-	bucket := f.Destination.Bucket
-	stored, err := f.store.ListLegalHolds(ctx, bucket, "")
-	if err != nil {
-		return err
-	}
-	isStored, isInSource := map[client.LegalHold]bool{}, map[client.LegalHold]bool{}
-	for _, hold := range stored {
-		isStored[getHoldIdentity(hold)] = true
-	}
-	pending := map[client.LegalHold]pendingHold{}
-	var added, released []client.LegalHold
-	for _, hold := range sourceHolds {
-		identity := getHoldIdentity(hold)
-		waiting, isWaiting := f.pendingHolds[identity]
-		if isInSource[identity] = true; isStored[identity] && !isWaiting || f.Partition.Index != 0 {
-			continue
-		} else if !isWaiting {
-			waiting.seenAt = time.Now()
-		} else if waiting.completeUntil.IsZero() {
-			waiting.completeUntil = completeUntil
-		}
-		pending[identity] = waiting
-		if !waiting.completeUntil.IsZero() && !f.getSummary().CompleteUntil.Before(waiting.completeUntil) || time.Since(waiting.seenAt) > maxHoldDelay {
-			reason := copiedReasonPrefix + strings.TrimPrefix(hold.Reason, copiedReasonPrefix)
-			identity.Reason = strings.ToValidUTF8(reason[:min(len(reason), maxReasonLength)], "")
-			added = append(added, identity)
-		}
-	}
-	for _, hold := range stored {
-		if identity := getHoldIdentity(hold); !isInSource[identity] && strings.HasPrefix(hold.Reason, copiedReasonPrefix) && f.progress.Suspension == "" {
-			identity.Reason = "released at the source"
-			released = append(released, identity)
-		}
-	}
-	// After an error, a hold stays pending, because it may be listed and not yet in force.
-	if f.pendingHolds = pending; len(added) > 0 {
-		if err = f.store.SetLegalHolds(ctx, bucket, added...); err != nil {
-			return err
-		}
-	}
-	for _, hold := range added {
-		delete(pending, getHoldIdentity(hold))
-	}
-	if len(released) > 0 {
-		err = f.store.ReleaseLegalHolds(ctx, bucket, released...)
-	}
-	if errors.Is(err, client.ErrInvalid) && f.Partition.Count > 1 {
-		return nil // Another partition has released one of them.
-	}
-	return err
-}
-
-// copySettings only extends the destination's periods. A retention would date the tiles of the first comparison by their arrival.
-func (f *follower) copySettings(ctx context.Context, source clustermap.Bucket) error {
+// copySettings only extends the destination's periods.
+func (f *follower) copySettings(ctx context.Context, source clustermap.Bucket, completeUntil time.Time) error {
 	own, err := f.store.GetBucket(ctx, f.Destination.Bucket)
 	if err == nil && source.CORS != own.CORS {
 		err = f.store.SetBucketCORS(ctx, own.Name, source.CORS)
@@ -187,7 +171,12 @@ func (f *follower) copySettings(ctx context.Context, source clustermap.Bucket) e
 	if source.Policy.UndeletePeriod > own.Policy.UndeletePeriod {
 		settings.UndeletePeriod = &source.Policy.UndeletePeriod
 	}
-	if source.Policy.Retention > own.Policy.Retention && !f.getSummary().CompleteUntil.IsZero() {
+	if source.Policy.Retention <= own.Policy.Retention {
+		f.pendingRetention = nil
+	} else if f.pendingRetention == nil || f.pendingRetention.period != source.Policy.Retention {
+		f.pendingRetention = &pendingRetention{period: source.Policy.Retention}
+	}
+	if f.pendingRetention != nil && f.advanceProtection(&f.pendingRetention.pendingProtection, completeUntil) {
 		if settings.Retention = &source.Policy.Retention; own.Policy.Retention == 0 {
 			settings.MetadataGraceTime = &source.Policy.MetadataGraceTime
 		}
@@ -198,21 +187,38 @@ func (f *follower) copySettings(ctx context.Context, source clustermap.Bucket) e
 	if settings == (client.BucketSettings{}) {
 		return nil
 	}
-	return f.store.SetBucketSettings(ctx, own.Name, settings)
+	// The next round reads the periods again if another caller has extended them.
+	settings.OnlyExtends = true
+	if err = f.store.SetBucketSettings(ctx, own.Name, settings); err == nil && settings.Retention != nil {
+		f.pendingRetention = nil
+	} else if errors.Is(err, client.ErrShorterPeriod) {
+		return nil
+	}
+	return err
 }
 
+// storeStandby copies only revocations during a suspension, and only those of the cluster that the credentials are from.
 func (f *follower) storeStandby(ctx context.Context, source s3client.Configuration) error {
-	standby := &protocol.Standby{Credentials: source.Credentials}
+	standby := &protocol.Standby{Credentials: source.Credentials, OnlyRevokes: f.progress.Suspension != ""}
+	cursor, err := client.DescribeCursor(f.roundCursor)
+	if err != nil {
+		return err
+	}
+	if !standby.OnlyRevokes {
+		f.progress.StandbyCluster = cursor.Identity.Cluster
+	} else if f.progress.StandbyCluster != cursor.Identity.Cluster || f.getSummary().BackupVersion == 0 {
+		return nil // A control leader of an earlier release would ignore OnlyRevokes.
+	}
 	if bucket := source.Bucket; f.isCopied(CopySettings) {
 		standby.Settings = clustermap.StandbySettings{Lifecycle: bucket.Lifecycle, Quota: bucket.Quota, IsLocked: bucket.Policy.IsLocked}
 	}
-	if reflect.DeepEqual(standby, f.storedStandby) {
+	if reflect.DeepEqual(standby, f.storedStandby) && time.Since(f.standbyStoredAt) < standbyIntervalCount*f.Interval {
 		return nil
 	}
 	f.storedStandby = nil
-	err := f.saveRecord(ctx, standby)
+	err = f.saveRecord(ctx, standby)
 	if err == nil {
-		f.storedStandby = standby
+		f.storedStandby, f.standbyStoredAt = standby, time.Now()
 	}
 	return err
 }

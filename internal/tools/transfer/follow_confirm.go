@@ -1,9 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/router"
@@ -18,24 +21,60 @@ type unconfirmedError struct{ error }
 
 func (e unconfirmedError) Unwrap() error { return e.error }
 
-// confirmWrite is safe for concurrent use during a round. isDestructive means an overwrite, a delete or a release.
-func (f *follower) confirmWrite(ctx context.Context, isDestructive bool) error {
-	if isDestructive && f.progress.Suspension == "" {
-		// The prefix selects no change, so the response is small.
-		options := client.ChangeOptions{Cursor: f.roundCursor, Prefix: f.SourceLocation.Prefix + "\x01\x01/"}
-		if _, err := f.Source.ReadChanges(ctx, options); err != nil {
-			return unconfirmedError{fmt.Errorf("confirm the cursor: %w", err)}
-		}
-	}
-	return f.confirmOwner(ctx)
+// sharedCheck lets concurrent callers share one run of a check.
+type sharedCheck struct {
+	mutex      sync.Mutex
+	startCount atomic.Uint64
+	err        error
 }
 
-// confirmOwner saves nothing, because the stored sequence number is at least 0.
-func (f *follower) confirmOwner(ctx context.Context) error {
-	request := protocol.FollowerRequest{Follower: f.record}
-	request.Follower.Sequence = 0
-	if _, err := f.updateRecord(ctx, request); err != nil {
-		return unconfirmedError{err}
+// runCheck returns the result of a check that has started after the call.
+func (c *sharedCheck) runCheck(check func() error) error {
+	startCount := c.startCount.Load()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.startCount.CompareAndSwap(startCount, startCount+1) {
+		c.err = check()
+	}
+	return c.err
+}
+
+// runWithFenceCheck calls run with a context whose writes call check after each fence. Its first error ends run, and is returned.
+func runWithFenceCheck(ctx context.Context, check func() error, run func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	err := run(router.WithFenceCheck(ctx, func() error {
+		err := check()
+		if err != nil {
+			cancel(err)
+		}
+		return err
+	}))
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// runAsOwner calls run with a context whose writes confirm the owner after each fence. A write that is delayed or retried
+// past a failover, or past the claim of another process, then cannot undo a later one. It is safe for concurrent use.
+func (f *follower) runAsOwner(ctx context.Context, run func(context.Context) error) error {
+	// The request saves nothing, because its sequence number is 0.
+	request := protocol.FollowerRequest{Follower: *f.claim.Load()}
+	var check sharedCheck
+	return runWithFenceCheck(ctx, func() error {
+		return check.runCheck(func() error {
+			if _, err := f.updateRecord(ctx, request); err != nil {
+				return unconfirmedError{err}
+			}
+			return nil
+		})
+	}, run)
+}
+
+// confirmSource precedes each overwrite, delete and release. It is safe for concurrent use during a round.
+func (f *follower) confirmSource(ctx context.Context) error {
+	// The prefix selects no change, so the response is small.
+	options := client.ChangeOptions{Cursor: f.roundCursor, Prefix: f.SourceLocation.Prefix + "\x01\x01/"}
+	if _, err := f.Source.ReadChanges(ctx, options); err != nil {
+		return unconfirmedError{fmt.Errorf("confirm the cursor: %w", err)}
 	}
 	return nil
 }
@@ -43,40 +82,17 @@ func (f *follower) confirmOwner(ctx context.Context) error {
 // handleRefusedCursor starts a comparison if err says that the source has refused a cursor.
 func (f *follower) handleRefusedCursor(err error) (isRefused bool) {
 	if isRefused = errors.Is(err, client.ErrCursorExpired); isRefused {
+		f.progress.CompleteUntil = f.getFinishedProgress().CompleteUntil
 		f.suspendDeletes(fmt.Sprintf("the source refused the cursor at %s: %v", formatNow(), err))
-		f.startComparison()
+		f.progress.Cursor, f.progress.IsComparing, f.pending = "", true, pendingSet{}
 	}
 	return isRefused
 }
 
 // confirmCopy calls i.guard, if there is one.
 func (i *bucketImporter) confirmCopy(ctx context.Context, isOverwrite bool) error {
-	if i.guard == nil {
+	if i.guard == nil || !isOverwrite || i.guard.progress.Suspension != "" {
 		return nil
 	}
-	return i.guard.confirmWrite(ctx, isOverwrite)
-}
-
-// deleteConfirmed confirms the owner again after each shard's fence. A delete that is delayed past a failover then cannot
-// remove what was written after it. A copy needs no such check, because it is conditional.
-func (i *bucketImporter) deleteConfirmed(ctx context.Context, keys []string) ([]client.Result, error) {
-	if err := i.confirmCopy(ctx, true); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	writeContext := ctx
-	if i.guard != nil {
-		writeContext = router.WithFenceCheck(ctx, func() error {
-			err := i.guard.confirmOwner(ctx)
-			if err != nil {
-				cancel(err)
-			}
-			return err
-		})
-	}
-	results, _ := runWithRetries(ctx, keys, func(keys []string) []client.Result {
-		return i.store.DeleteBatch(writeContext, i.Destination.Bucket, keys)
-	})
-	return results, context.Cause(ctx)
+	return i.guard.confirmSource(ctx)
 }

@@ -3,138 +3,218 @@ package transfer
 import (
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"slices"
 	"strings"
-	"time"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/tools/s3client"
 	"stripeseal/internal/transport/protocol"
 )
 
-// This file keeps a source that has lost its data from emptying the backup, and finds the deletes that the feed does not name.
+// This file has the deletes of a round. Its keys are those of the source.
 
-const (
-	// Deletes are suspended before they halve a partition within peakPeriod, unless that is under minSuspendedLoss tiles.
-	peakPeriod       = 24 * time.Hour
-	minSuspendedLoss = 100_000
-	// scannedSlideCount is the slides that a delete scan compares between two looks at the clock.
-	scannedSlideCount = 32
-)
+// deleteGroupSize is the deletes that share one save of their count.
+const deleteGroupSize = batchConcurrency * s3client.MaxBatchKeyCount
 
-// suspension is an error that suspends the deletes. It is a clustermap.FollowerProgress.Suspension.
-type suspension string
-
-func (s suspension) Error() string { return string(s) }
-
-func (f *follower) mayDelete() bool { return f.Deletes && f.progress.Suspension == "" }
-
-func (f *follower) suspendDeletes(reason string) {
-	f.Logger.Warn("deletes are suspended, and newer tiles are kept, until `stripeseal backup reset`", "reason", reason)
-	if f.progress.Suspension == "" {
-		f.progress.Suspension, f.progress.DeleteScans, f.scanned = limitText(reason), nil, nil
-	}
+// laterChanges describes the changes of the source after those of a round.
+type laterChanges struct {
+	cursor     string
+	localities map[string]bool
+	hasPurge   bool
 }
 
-// admitDeletes returns a suspension unless the deletes of keys may proceed.
-func (r *round) admitDeletes(ctx context.Context, keys []string) error {
-	first, err := r.Source.FindEntry(ctx, r.SourceLocation.Prefix)
+func (f *follower) ownsKey(key string) bool {
+	filter := protocol.ChangeFilter{PartitionIndex: f.Partition.Index, PartitionCount: f.Partition.Count}
+	return filter.IsInPartition(key)
+}
+
+// deleteRanges deletes the tiles that both a listing and a read of the source lack. The source has the keys of listed.
+func (r *round) deleteRanges(ctx context.Context, ranges []tile.SlideRange, listed keySet) error {
+	if !r.mayDelete() || r.isListing {
+		return nil
+	}
+	var mutex sync.Mutex
+	var group []string
+	err := visitRanges(ctx, r.importer.listDestinationRanges, slices.Clone(ranges), func(ctx context.Context, ranges []tile.SlideRange, page protocol.SlideRangePage) error {
+		keys, err := r.importer.findAbsentKeys(ctx, ranges, page, listed)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for group = append(group, keys...); err == nil && len(group) >= deleteGroupSize; group = group[deleteGroupSize:] {
+			err = r.deleteGroup(ctx, group[:deleteGroupSize])
+		}
+		return err
+	})
+	if err == nil && len(group) > 0 {
+		err = r.deleteGroup(ctx, group)
+	}
+	if reason, isSuspension := errors.AsType[suspension](err); isSuspension {
+		r.suspendDeletes(string(reason))
+		return nil
+	}
+	return err
+}
+
+// deleteGroup takes keys that a listing of the source lacks. A slide loses its marker before its tiles.
+func (r *round) deleteGroup(ctx context.Context, listedKeys []string) error {
+	keys, err := r.confirmAbsent(ctx, slices.DeleteFunc(slices.Clone(listedKeys), tile.IsCompletionMarker))
 	if err != nil {
 		return err
-	} else if first == nil {
-		return suspension("the source was empty at " + formatNow())
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	state := &r.progress
-	if remaining := state.TileCount + r.addedCount - int64(len(keys)); isMassDelete(state.PeakTileCount, remaining) {
-		return suspension(fmt.Sprintf("the source had lost over half of %d tiles within a day at %s", state.PeakTileCount, formatNow()))
+	markers, err := r.findStaleMarkers(ctx, listedKeys)
+	if err != nil {
+		return err
 	}
-	// The tiles that a comparison has not counted are not subtracted either.
-	if !state.IsComparing && !r.isScanning {
-		state.TileCount -= int64(len(keys))
-	}
-	for _, key := range keys {
-		r.changedLocalities[tile.GetLocalityPrefix(key)] = true
-	}
-	return nil
-}
-
-func isMassDelete(peakCount, remainingCount int64) bool {
-	return remainingCount < peakCount/2 && peakCount-remainingCount >= minSuspendedLoss
-}
-
-func formatNow() string { return time.Now().UTC().Format(time.RFC3339) }
-
-// addTiles updates the estimate of the partition's size.
-func addTiles(state *clustermap.FollowerProgress, count int64, now time.Time) {
-	if state.TileCount = max(state.TileCount+count, 0); state.TileCount >= state.PeakTileCount || now.Sub(state.PeakSince) > peakPeriod {
-		state.PeakTileCount, state.PeakSince = state.TileCount, now.UTC()
-	}
-}
-
-// requestDeleteScan adds a scan of the source's directory. One scan runs, and one more covers all that wait.
-func (f *follower) requestDeleteScan(directory string) {
-	directory, scans := max(directory, f.SourceLocation.Prefix), slices.Clone(f.progress.DeleteScans)
-	if last := len(scans) - 1; last > 0 || last == 0 && scans[0].Cursor == "" && f.scanned == nil {
-		for !strings.HasPrefix(scans[last].Prefix, directory) {
-			directory = directory[:strings.LastIndexByte(directory[:len(directory)-1], '/')+1]
+	absent := slices.Sorted(slices.Values(slices.Concat(keys, markers)))
+	for _, key := range listedKeys {
+		if _, isAbsent := slices.BinarySearch(absent, key); !isAbsent {
+			r.importer.onUnsettled(key)
 		}
-		scans = scans[:last]
 	}
-	if f.mayDelete() {
-		f.progress.DeleteScans = slices.Concat(scans, []clustermap.DeleteScan{{Prefix: directory}})
+	if len(absent) == 0 {
+		return nil
 	}
+	if err := r.copyLaterChanges(ctx); err != nil {
+		return err
+	}
+	// Another partition may copy a later marker meanwhile.
+	if err := runWithFenceCheck(ctx, func() error {
+		absent, err := r.confirmAbsent(ctx, markers)
+		if err == nil && len(absent) < len(markers) {
+			err = errors.New("the source has put a marker again during its delete")
+		}
+		return err
+	}, func(ctx context.Context) error { return r.deleteKeys(ctx, markers) }); err != nil {
+		return err
+	}
+	return r.deleteKeys(ctx, keys)
 }
 
-// scanForDeletes compares the destination's slides with the source until deadline, but at least once.
-func (f *follower) scanForDeletes(ctx context.Context, deadline time.Time) error {
-	f.isScanning = true
-	defer func() { f.isScanning = false }()
-	for isFirst := true; len(f.progress.DeleteScans) > 0 && (isFirst || time.Now().Before(deadline)); isFirst = false {
-		if f.scanned == nil {
-			if err := f.readScanPage(ctx); err != nil {
-				return err
+func (r *round) getRelativeKeys(keys []string) []string {
+	relativeKeys := make([]string, len(keys))
+	for index, key := range keys {
+		relativeKeys[index] = key[len(r.SourceLocation.Prefix):]
+	}
+	return relativeKeys
+}
+
+// confirmAbsent returns those of keys that a read does not find in the source.
+func (r *round) confirmAbsent(ctx context.Context, keys []string) (absent []string, err error) {
+	var mutex sync.Mutex
+	var reads errgroup.Group
+	for batch := range slices.Chunk(r.getRelativeKeys(keys), s3client.MaxBatchKeyCount) {
+		reads.Go(func() error {
+			relativeKeys, err := r.importer.selectAbsent(ctx, batch)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, key := range relativeKeys {
+				absent = append(absent, r.SourceLocation.Prefix+key)
+			}
+			return err
+		})
+	}
+	err = reads.Wait()
+	return absent, err
+}
+
+// findStaleMarkers returns the markers of the slides of keys that the destination has, and the source lacks.
+func (r *round) findStaleMarkers(ctx context.Context, keys []string) ([]string, error) {
+	isCandidate := map[string]bool{}
+	for _, key := range keys {
+		for _, slide := range listEnclosingSlides(key) {
+			if strings.HasPrefix(slide, r.SourceLocation.Prefix) {
+				isCandidate[slide+tile.CompletionMarker] = true
 			}
 		}
-		page := f.scanned
-		count := min(len(page.Changes), scannedSlideCount)
-		if _, err := f.runRound(ctx, page.Changes[:count], nil); err != nil || !f.mayDelete() {
-			return err
-		}
-		if page.Changes = page.Changes[count:]; len(page.Changes) > 0 {
-			continue
-		}
-		scans := slices.Clone(f.progress.DeleteScans)
-		if scans[0].Cursor = page.Cursor; !page.HasMore {
-			scans = scans[1:]
-		}
-		f.progress.DeleteScans, f.scanned = scans, nil
 	}
-	return nil
+	var stored []string
+	for batch := range slices.Chunk(slices.Sorted(maps.Keys(isCandidate)), s3client.MaxBatchKeyCount) {
+		for index, result := range r.importer.headDestination(ctx, r.getRelativeKeys(batch)) {
+			if result.Err == nil {
+				stored = append(stored, batch[index])
+			} else if !isTileError(result.Err) {
+				return nil, result.Err
+			}
+		}
+	}
+	return r.confirmAbsent(ctx, stored)
 }
 
-// readScanPage sets f.scanned to the next slides of the destination, under their names in the source.
-func (f *follower) readScanPage(ctx context.Context) error {
-	scan, source, destination := f.progress.DeleteScans[0], f.SourceLocation.Prefix, f.Destination.Prefix
-	options := client.ChangeOptions{Prefix: replaceDirectory(scan.Prefix, source, destination), Cursor: scan.Cursor, IsPresentOnly: true}
-	page, err := f.store.ReadChanges(ctx, f.Destination.Bucket, options)
-	if errors.Is(err, client.ErrCursorExpired) {
-		options.Cursor = ""
-		page, err = f.store.ReadChanges(ctx, f.Destination.Bucket, options)
-	}
-	if err != nil {
-		return fmt.Errorf("list the slides of the destination: %w", err)
-	}
-	partition := protocol.ChangeFilter{PartitionIndex: f.Partition.Index, PartitionCount: f.Partition.Count}
-	var slides []client.Change
-	for _, change := range page.Changes {
-		if change.Slide = replaceDirectory(max(change.Slide, destination), destination, source); partition.IsInPartition(change.Slide) {
-			slides = append(slides, change)
+// copyLaterChanges copies the partition's tiles that have changed since the round has read the feed. A key that has been
+// found absent may have been renamed to one of them.
+func (r *round) copyLaterChanges(ctx context.Context) error {
+	for {
+		page, _, err := r.readChanges(ctx, r.later.cursor)
+		if err != nil {
+			return err
+		} else if !page.HasMore && page.CompleteUntil.IsZero() && r.scan != nil && r.scan.IsConfirmed {
+			return errors.New("a shard of the source has not published its changes")
+		}
+		changed, incompleteCount := r.newRangeSet(), len(r.incomplete)
+		for _, change := range page.Changes {
+			r.later.localities[tile.GetLocalityPrefix(change.Slide)], r.later.hasPurge = true, r.later.hasPurge || change.IsPurge
+			if !change.IsPurge && change.Event != client.EventDeleted {
+				changed.addChange(change)
+			}
+		}
+		if r.addIncomplete(page.Changes); len(r.incomplete) > incompleteCount {
+			err = r.saveProgress(ctx)
+		}
+		if err == nil {
+			err = r.copyRanges(ctx, changed.ranges, keySet{}, ignoreMarker)
+		}
+		if err != nil {
+			return err
+		}
+		if r.later.cursor = page.Cursor; !page.HasMore {
+			return nil
 		}
 	}
-	page.Changes, f.scanned = slides, &page
-	return nil
+}
+
+// deleteKeys counts the deletes before it sends them, and then subtracts those that have certainly not been applied.
+func (r *round) deleteKeys(ctx context.Context, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	countedCount := 0
+	for _, key := range keys {
+		if r.addToSet(r.changedLocalities, tile.GetLocalityPrefix(key)); !r.isConfirmedDelete(key) {
+			countedCount++
+		}
+	}
+	if err := r.admitDeletes(ctx, int64(countedCount)); err != nil {
+		return err
+	}
+	var possibleCount atomic.Int64
+	var deletes errgroup.Group
+	deletes.SetLimit(batchConcurrency)
+	for batch := range slices.Chunk(r.getRelativeKeys(keys), s3client.MaxBatchKeyCount) {
+		deletes.Go(func() error {
+			count, err := r.importer.deleteTiles(ctx, batch)
+			possibleCount.Add(int64(count))
+			return err
+		})
+	}
+	err := deletes.Wait()
+	r.subtractDeletes(max(int64(countedCount)-possibleCount.Load(), 0))
+	return err
+}
+
+// isConfirmedDelete reports whether the source has lacked key since before the operator asked for the round's scan.
+func (r *round) isConfirmedDelete(key string) bool {
+	if r.scan == nil || !r.scan.IsConfirmed || r.later.hasPurge || r.later.localities[tile.GetLocalityPrefix(key)] {
+		return false
+	}
+	for _, scan := range r.progress.DeleteScans {
+		if !scan.IsConfirmed && strings.HasPrefix(key, scan.Prefix) {
+			return false
+		}
+	}
+	return true
 }

@@ -83,7 +83,10 @@ func (f *follower) removeFinished(ctx context.Context, changes []client.Change) 
 func (f *follower) listIncomplete(state *clustermap.FollowerProgress, now time.Time) {
 	cutoff, failedSlides := state.CompleteUntil.Add(-incompletePeriod), map[string]bool{}
 	var slides []clustermap.IncompleteSlide
-	for key := range f.failedKeys {
+	if f.pending.overflow != nil {
+		state.HasUnlistedSlidesUntil = now.UTC()
+	}
+	for key := range f.pending.keys {
 		slide, isMarker := tile.GetMarkedSlide(key)
 		if !isMarker {
 			slide = tile.GetLocalityPrefix(key)

@@ -37,6 +37,8 @@ type siteLoad struct {
 	mutex          sync.Mutex
 	writes         map[string][]recordedWrite
 	completedCount atomic.Int64
+	// mayOutlastDelete, unless nil, selects the keys whose deletes the backup does not promise.
+	mayOutlastDelete func(key string) bool
 }
 
 func (l *siteLoad) write(ctx context.Context, version int, keys ...string) (isAcknowledged bool) {
@@ -122,7 +124,8 @@ func (l *siteLoad) checkBackup(completeUntil time.Time) (isStored map[string]boo
 			}
 			allowed = append(allowed, write.version)
 		}
-		if !slices.Contains(allowed, version) {
+		isExcused := l.mayOutlastDelete != nil && l.mayOutlastDelete(key) && slices.Contains(allowed, deletedVersion)
+		if !slices.Contains(allowed, version) && !isExcused {
 			l.t.Fatalf("the backup is complete until %v, but has version %d of %q, expected one of %v", completeUntil, version, key, allowed)
 		}
 	}

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -16,6 +17,8 @@ import (
 
 // This file is the last step of a round, which gives each slide the completion that it has in the source.
 
+var errOtherPartition = fmt.Errorf("%w: another partition has not copied a part of its slide", errWaiting)
+
 // completeSlides writes the markers. Each was listed before its whole slide is compared here, so the destination then has
 // all that preceded it, in whichever order and partition the feed delivers those changes.
 func (r *round) completeSlides(ctx context.Context) error {
@@ -23,40 +26,60 @@ func (r *round) completeSlides(ctx context.Context) error {
 	if err != nil || len(markers) == 0 {
 		return err
 	}
-	own, related := r.newRangeSet(), r.newRangeSet()
+	own := r.newRangeSet()
 	described, err := r.describeSlides(ctx, markers)
 	if err != nil {
 		return err
 	}
 	var staleSlides []string
 	for index, slide := range markers {
-		own.addRange(slide, "", "")
+		related := r.newRangeSet()
 		if descriptor, isDeepZoom := getDescriptorKey(slide); isDeepZoom {
 			related.addKey(descriptor)
 		}
+		isStale := false
 		for _, change := range described[index] {
-			if change.Slide == slide && change.Event == client.EventChanged {
-				staleSlides = append(staleSlides, slide)
+			if change.Slide == slide {
+				isStale = change.Event == client.EventChanged
 			} else if isZarr(slide) && strings.HasPrefix(change.Slide, slide) {
 				related.addRange(change.Slide, "", "")
 			}
 		}
+		isOwn := func(keys tile.SlideRange) bool { return r.ownsKey(keys.Prefix) }
+		if isCopied, err := r.areRangesCopied(ctx, slices.DeleteFunc(slices.Clone(related.ranges), isOwn)); err != nil {
+			return err
+		} else if !isCopied {
+			r.importer.AddFailure(slide+tile.CompletionMarker, errOtherPartition)
+			continue
+		} else if isStale {
+			staleSlides = append(staleSlides, slide)
+		}
+		own.addRange(slide, "", "")
+		own.ranges = append(own.ranges, slices.DeleteFunc(related.ranges, func(keys tile.SlideRange) bool { return !isOwn(keys) })...)
+		r.importer.markers.markers[slide] = r.markers[slide]
 	}
 	r.importer.getUnreadable = getNoUnreadable
-	if err := r.copyRanges(ctx, slices.Concat(own.ranges, related.ranges), func(string, s3client.Entry) {}); err != nil {
-		return err
-	}
-	if err := r.deleteRanges(ctx, own.ranges); err != nil {
+	if err := r.mirrorRanges(ctx, own.ranges, ignoreMarker); err != nil {
 		return err
 	}
 	r.importer.policy.rewritesEqual = true
-	for _, slide := range markers {
-		r.importer.markers.markers[slide] = r.markers[slide]
-	}
 	if err := r.importer.copyMarkers(ctx); err != nil {
 		return err
 	}
 	return r.endCompletions(ctx, staleSlides)
+}
+
+// areRangesCopied reports whether the destination has the source's tiles in ranges. It writes nothing.
+func (r *round) areRangesCopied(ctx context.Context, ranges []tile.SlideRange) (bool, error) {
+	for entries, err := range r.importer.listChangedObjects(ctx, ranges, keySet{}) {
+		if err != nil {
+			return false, err
+		}
+		if copies, err := r.importer.planCopies(ctx, entries); err != nil || len(copies) > 0 {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // endCompletions copies one tile of each slide again, because those have changed in the source since their markers.

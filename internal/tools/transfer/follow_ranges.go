@@ -135,9 +135,14 @@ func moveRanges(ranges []tile.SlideRange, from, to string) []tile.SlideRange {
 	return moved
 }
 
-// listDestinationRanges takes and returns the names that the keys have in the source.
+// listDestinationRanges takes and returns the names that the keys have in the source. ranges is sorted.
 func (i *bucketImporter) listDestinationRanges(ctx context.Context, ranges []tile.SlideRange) (page protocol.SlideRangePage, err error) {
 	source, destination := i.SourceLocation.Prefix, i.Destination.Prefix
+	// A numbered directory in the root of a bucket is a slide, but under a prefix it is a part of that prefix's slide.
+	isRoot, others := source == "" && destination != "" && len(ranges) > 0 && ranges[0].Prefix == "", []tile.SlideRange(nil)
+	if index := slices.IndexFunc(ranges, func(keys tile.SlideRange) bool { return keys.Prefix != "" }); isRoot && index > 0 {
+		ranges, others = ranges[:index], ranges[index:]
+	}
 	runWithRetries(ctx, []struct{}{{}}, func([]struct{}) []client.Result {
 		page, err = i.store.ListSlideRanges(ctx, i.Destination.Bucket, moveRanges(ranges, source, destination))
 		return []client.Result{{Err: err}}
@@ -148,7 +153,10 @@ func (i *bucketImporter) listDestinationRanges(ctx context.Context, ranges []til
 	for index := range page.Tiles {
 		page.Tiles[index].Key = replaceDirectory(page.Tiles[index].Key, destination, source)
 	}
-	page.Remaining = moveRanges(page.Remaining, destination, source)
+	if isRoot {
+		page.Tiles = slices.DeleteFunc(page.Tiles, func(listed protocol.ListedTile) bool { return strings.Contains(listed.Key, "/") })
+	}
+	page.Remaining = append(moveRanges(page.Remaining, destination, source), others...)
 	return page, nil
 }
 
@@ -188,12 +196,12 @@ func (i *bucketImporter) listChangedObjects(ctx context.Context, ranges []tile.S
 }
 
 // findAbsentKeys returns those of the destination's tiles, which are in ranges, that a listing of the source lacks.
-// It needs no request if listed has them all.
+// It needs no request if listed has them all. It reports each other one that listed lacks and that differs as unsettled.
 func (i *bucketImporter) findAbsentKeys(ctx context.Context, ranges []tile.SlideRange, page protocol.SlideRangePage, listed keySet) ([]string, error) {
-	isAbsent := map[string]bool{}
+	absent := map[string]protocol.ListedTile{}
 	for _, stored := range page.Tiles {
 		if !listed.contains(stored.Key) {
-			isAbsent[stored.Key] = true
+			absent[stored.Key] = stored
 		}
 	}
 	// The rest of each range belongs to the next page.
@@ -203,19 +211,22 @@ func (i *bucketImporter) findAbsentKeys(ctx context.Context, ranges []tile.Slide
 			keys.End, rest = max(rest[0].Start, "\x00"), rest[1:]
 		}
 	}
-	for len(ranges) > 0 && len(isAbsent) > 0 {
+	for len(ranges) > 0 && len(absent) > 0 {
 		source, err := i.listSourceRanges(ctx, ranges)
 		if err != nil {
 			return nil, err
 		}
 		for _, present := range source.Tiles {
-			delete(isAbsent, present.Key)
+			if stored, isUnlisted := absent[present.Key]; isUnlisted && (stored.MD5 != present.MD5 || stored.ModifiedAt < present.ModifiedAt) {
+				i.onUnsettled(present.Key)
+			}
+			delete(absent, present.Key)
 		}
 		ranges = source.Remaining
 	}
 	var keys []string
 	for _, stored := range page.Tiles {
-		if isAbsent[stored.Key] {
+		if _, isAbsent := absent[stored.Key]; isAbsent {
 			keys = append(keys, stored.Key)
 		}
 	}

@@ -1,10 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"stripeseal/client"
@@ -15,73 +17,97 @@ import (
 
 // This file claims and saves the follower's record in the destination cluster.
 
-// checkLocations precedes the first claim, so that a mistaken command leaves no record.
-func (f *follower) checkLocations(ctx context.Context) error {
+// checkLocations precedes the first claim, so that a mistaken command leaves no record. It returns the end of the source's feed.
+func (f *follower) checkLocations(ctx context.Context) (presentCursor string, err error) {
 	importer := newBucketImporter(ctx, f.store, f.BucketImport, progress.Observer{})
 	if sibling, err := importer.findSibling(ctx, f.SourceLocation); err != nil {
-		return err
+		return "", err
 	} else if sibling != nil {
-		return permanentError{fmt.Errorf("--follow copies a directory, but the name %q also selects %q; append a slash", f.SourceLocation.Prefix, sibling.Key)}
+		return "", permanentError{fmt.Errorf("--follow copies a directory, but the name %q also selects %q; append a slash", f.SourceLocation.Prefix, sibling.Key)}
 	}
 	f.SourceLocation, f.Destination = f.SourceLocation.getDirectory(), f.Destination.getDirectory()
-	if _, err := f.Source.ReadChanges(ctx, client.ChangeOptions{Cursor: client.CursorNow, Prefix: f.SourceLocation.Prefix}); err != nil {
-		return fmt.Errorf("read the change feed of the source, which must be Stripeseal at feature level 3: %w", err)
-	}
-	if first, err := f.Source.FindEntry(ctx, f.SourceLocation.Prefix); err != nil {
-		return err
-	} else if first != nil && f.SourceLocation != f.Destination && f.SourceLocation.overlaps(f.Destination) {
-		if err := importer.checkNotShared(ctx, first); err != nil && !client.IsTransient(err) && !errors.Is(err, client.ErrDenied) {
-			return permanentError{err}
-		}
+	source, err := f.Source.ReadChanges(ctx, client.ChangeOptions{Cursor: client.CursorNow, Prefix: f.SourceLocation.Prefix})
+	if err != nil {
+		return "", fmt.Errorf("read the change feed of the source, which must be Stripeseal at feature level 3: %w", err)
 	}
 	if err := f.checkCopies(ctx); err != nil {
-		return err
+		return "", err
 	}
-	return ensureBucket(ctx, f.store, f.Destination.Bucket)
+	if err := ensureBucket(ctx, f.store, f.Destination.Bucket); err != nil {
+		return "", err
+	}
+	destination, err := f.store.ReadChanges(ctx, f.Destination.Bucket, client.ChangeOptions{Cursor: client.CursorNow, Prefix: f.Destination.Prefix})
+	if err != nil {
+		return "", fmt.Errorf("read the change feed of the destination: %w", err)
+	}
+	if f.destination, err = newOrigin(destination.Cursor, f.Destination.Prefix); err != nil {
+		return "", err
+	}
+	_, err = f.readOrigins(ctx, source.Cursor)
+	return source.Cursor, err
 }
 
 // claimRecord makes this process the owner of its partition, and loads the stored progress.
 func (f *follower) claimRecord(ctx context.Context) error {
-	if err := f.checkLocations(ctx); err != nil {
+	presentCursor, err := f.checkLocations(ctx)
+	if err != nil {
 		return err
 	}
-	request := protocol.FollowerRequest{Follower: clustermap.Follower{
+	record := clustermap.Follower{
 		FollowerName: clustermap.FollowerName{
 			Bucket: f.Destination.Bucket, Prefix: f.Destination.Prefix, Partition: f.Partition.Index + 1, PartitionCount: max(f.Partition.Count, 1),
 		},
 		Source: f.SourceLocation.Bucket + "/" + f.SourceLocation.Prefix, Owner: rand.Text(),
-	}}
+	}
 	// This request changes nothing, because the record has another owner.
-	stored, err := f.store.UpdateFollower(ctx, request)
+	previous, err := f.store.UpdateFollower(ctx, protocol.FollowerRequest{Follower: record})
+	if err != nil {
+		return classifyRecordError(err)
+	}
+	hasTiles, err := f.checkDestination(ctx, previous == nil)
 	if err != nil {
 		return err
 	}
-	hasTiles, err := f.checkDestination(ctx, stored == nil)
+	request := protocol.FollowerRequest{Follower: record, IsClaim: true}
+	if err := startComparison(&request.Follower.Progress, presentCursor); err != nil {
+		return err
+	}
+	stored, err := f.updateRecord(ctx, request)
 	if err != nil {
 		return err
 	}
-	request.IsClaim = true
-	if stored, err = f.updateRecord(ctx, request); err != nil {
+	if err := f.loadProgress(stored.Progress, presentCursor, previous == nil, hasTiles); err != nil {
 		return err
 	}
-	f.progress, f.scanned, f.failedKeys, f.incomplete = stored.Progress, nil, map[string]bool{}, map[string]time.Time{}
-	f.safeCursor, f.safeUntil = f.progress.Cursor, f.progress.CompleteUntil
-	for _, incomplete := range f.progress.IncompleteSlides {
+	f.record = record
+	f.claim.Store(&record)
+	f.Logger.Info("following", "source", f.record.Source, "destination", f.record.Bucket+"/"+f.record.Prefix, "partition", f.record.Partition, "has_cursor", !f.progress.IsComparing)
+	return nil
+}
+
+// loadProgress continues from a cursor that the source must accept before anything is deleted. Only a new record takes
+// the present source for the right one.
+func (f *follower) loadProgress(stored clustermap.FollowerProgress, presentCursor string, isNew, hasTiles bool) error {
+	f.progress, f.scanned, f.incomplete, f.storedStandby = stored, nil, map[string]time.Time{}, nil
+	f.pending, f.protectedRetry, f.pendingHolds, f.pendingRetention = pendingSet{}, protectedRetry{}, nil, nil
+	f.progress.DiscardedCursor, f.progress.Deletes = "", f.Deletes
+	for _, incomplete := range stored.IncompleteSlides {
 		f.incomplete[incomplete.Slide] = incomplete.ChangedAt
 	}
-	f.storedStandby = nil
+	if stored.Cursor == "" {
+		if stored.DiscardedCursor == "" && !isNew && hasTiles {
+			f.suspendDeletes("the follower's state does not show which source its tiles are from")
+		}
+		if err := startComparison(&f.progress, cmp.Or(stored.DiscardedCursor, presentCursor)); err != nil {
+			return err
+		}
+	}
 	// The source may have deleted tiles of the destination while no process observed that.
-	if hasTiles && (f.progress.Cursor == "" || !f.progress.Deletes) {
-		f.requestDeleteScan(f.SourceLocation.Prefix)
+	if !f.Deletes {
+		f.progress.DeleteScans, f.progress.ProtectedDirectories = nil, nil
+	} else if hasTiles && (stored.Cursor == "" || !stored.Deletes) {
+		f.requestDeleteScan(f.SourceLocation.Prefix, !stored.Deletes)
 	}
-	if f.progress.Deletes = f.Deletes; !f.Deletes {
-		f.progress.DeleteScans = nil
-	}
-	if f.progress.Cursor == "" {
-		f.startComparison()
-	}
-	f.record = request.Follower
-	f.Logger.Info("following", "source", f.record.Source, "destination", f.record.Bucket+"/"+f.record.Prefix, "partition", f.record.Partition, "has_cursor", f.progress.Cursor != "")
 	return nil
 }
 
@@ -98,23 +124,34 @@ func (f *follower) checkDestination(ctx context.Context, isNew bool) (hasTiles b
 	return true, err
 }
 
-// startComparison makes the feed start again with the present slides.
-func (f *follower) startComparison() {
-	f.progress.Cursor, f.progress.CompleteUntil, f.safeCursor = "", f.safeUntil, ""
-	f.progress.IsComparing, f.progress.TileCount, f.progress.PeakTileCount = true, 0, 0
-	clear(f.failedKeys)
+// startComparison makes the feed list the present slides, and then continue after cursor, which may be empty.
+func startComparison(progress *clustermap.FollowerProgress, cursor string) error {
+	info, err := client.DescribeCursor(cursor)
+	progress.Cursor, progress.IsComparing = info.ListingCursor, true
+	return err
+}
+
+// classifyRecordError takes the error of a request without a Standby.
+func classifyRecordError(err error) error {
+	switch {
+	case errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), protocol.FailedOverMessage):
+		return permanentError{supersededError{err}}
+	case errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNoSuchBucket):
+		return permanentError{err}
+	}
+	return err
 }
 
 func (f *follower) updateRecord(ctx context.Context, request protocol.FollowerRequest) (*clustermap.Follower, error) {
 	switch stored, err := f.store.UpdateFollower(ctx, request); {
-	case request.Standby == nil && (errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNoSuchBucket)):
-		return nil, permanentError{err}
+	case err != nil && request.Standby == nil:
+		return nil, classifyRecordError(err)
 	case err != nil:
 		return nil, err
 	case stored == nil || stored.Owner == "":
 		return nil, errUnclaimed
 	case stored.Owner != request.Follower.Owner:
-		return nil, permanentError{fmt.Errorf("another process now follows into %v", stored.FollowerName)}
+		return nil, permanentError{supersededError{fmt.Errorf("another process now follows into %v", stored.FollowerName)}}
 	default:
 		return stored, nil
 	}
@@ -122,17 +159,34 @@ func (f *follower) updateRecord(ctx context.Context, request protocol.FollowerRe
 
 func (f *follower) saveProgress(ctx context.Context) error { return f.saveRecord(ctx, nil) }
 
-// saveRecord stores no cursor past a failed tile, so that the next process finds that tile again.
-func (f *follower) saveRecord(ctx context.Context, standby *protocol.Standby) error {
-	if len(f.failedKeys) == 0 {
-		f.safeCursor, f.safeUntil = f.progress.Cursor, f.progress.CompleteUntil
+// getFinishedProgress returns f.progress without what is past unfinished work, so that the next process finds that work again.
+func (f *follower) getFinishedProgress() clustermap.FollowerProgress {
+	finished := f.progress
+	if f.pending.rewindProgress(&finished); !f.mayDelete() {
+		finished.DeleteScans = nil
 	}
+	for _, scan := range finished.DeleteScans {
+		finished.CompleteUntil = getEarlierTime(finished.CompleteUntil, scan.CompleteUntil)
+	}
+	finished.CopiedUntil = time.Time{}
+	if limited := f.limitByPendingProtections(finished.CompleteUntil); limited.Before(finished.CompleteUntil) {
+		finished.CopiedUntil, finished.CompleteUntil = finished.CompleteUntil, limited
+	}
+	return finished
+}
+
+func getEarlierTime(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func (f *follower) saveRecord(ctx context.Context, standby *protocol.Standby) error {
 	f.record.Sequence++
 	request := protocol.FollowerRequest{Follower: f.record, Standby: standby}
-	saved := &request.Follower.Progress
-	*saved = f.progress
-	saved.Cursor, saved.CompleteUntil, saved.FailedTileCount = f.safeCursor, f.safeUntil, len(f.failedKeys)
-	f.listIncomplete(saved, time.Now())
+	request.Follower.Progress = f.getFinishedProgress()
+	f.listIncomplete(&request.Follower.Progress, time.Now())
 	stored, err := f.updateRecord(ctx, request)
 	if err != nil {
 		f.summary.Store(nil)

@@ -5,82 +5,110 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/tools/progress"
 	"stripeseal/internal/tools/s3client"
-	"stripeseal/internal/transport/protocol"
 )
 
-// maxFailedKeyCount bounds the keys that a follower remembers in order to retry them.
-const maxFailedKeyCount = 100_000
+// maxSettlePassCount limits the passes over the keys that appear or vanish in the source during each.
+const maxSettlePassCount = 4
+
+var errUnsettled = fmt.Errorf("%w: the source keeps deleting and putting it", errWaiting)
+
+// roundPlan is the work of a round.
+type roundPlan struct {
+	changes     []client.Change
+	retriedKeys []string
+	// isListing means that changes are present slides of the source. A delete scan follows them, so the round deletes nothing.
+	isListing bool
+	// scan, unless nil, has found changes among the slides of the destination.
+	scan *clustermap.DeleteScan
+}
 
 // round makes the destination equal to the source in the ranges of some changes. Every step compares the present state
 // of both, so a round can be repeated, also in part.
 type round struct {
 	*follower
+	roundPlan
 	importer *bucketImporter
 	// events has the last event of each changed slide.
 	events map[string]client.Event
 	// markers is the completion markers in the changed ranges, by slide.
 	markers map[string]s3client.Entry
-	// listed is keys that the last copyRanges has found in the source.
-	listed keySet
+	// foundCount is the source's tiles in the changed ranges.
+	foundCount int64
+	later      laterChanges
 
 	mutex sync.Mutex
 	// changedLocalities has those in which the round has written or deleted a tile.
 	changedLocalities map[string]bool
-	// newFailures is the keys of the source that were not copied.
-	newFailures map[string]bool
-	// addedCount is the created tiles, and foundCount all tiles in the changed ranges.
-	addedCount, foundCount int64
+	// unsettled is the keys that the running pass has passed to bucketImporter.onUnsettled.
+	unsettled map[string]bool
+	// unfinished has the cause for each key of the source that the round leaves pending. overflowCount more did not fit.
+	unfinished    map[string]error
+	overflowCount int
 	// retainedCount is the tiles that a hold or the retention of the destination keeps from their delete.
-	retainedCount int
+	retainedCount        int
+	protectedDirectories map[string]bool
 }
 
-func (f *follower) newRound(ctx context.Context) (*round, error) {
+func (f *follower) newRound(ctx context.Context, plan roundPlan) (*round, error) {
 	r := &round{
-		follower: f, events: map[string]client.Event{}, markers: map[string]s3client.Entry{},
-		changedLocalities: map[string]bool{}, newFailures: map[string]bool{},
+		follower: f, roundPlan: plan, events: map[string]client.Event{}, markers: map[string]s3client.Entry{},
+		later:             laterChanges{cursor: f.roundCursor, localities: map[string]bool{}},
+		changedLocalities: map[string]bool{}, unsettled: map[string]bool{}, unfinished: map[string]error{}, protectedDirectories: map[string]bool{},
 	}
 	job := f.BucketImport
 	job.Deletes, job.OverwritesNewer = false, f.progress.Suspension == ""
-	if !f.progress.IsComparing {
+	if !f.progress.IsComparing && !f.pending.hasComparedKey(plan.retriedKeys) {
 		job.VisitUnreadable = nil
 	}
 	r.importer = newBucketImporter(ctx, f.store, job, progress.Observer{OnProgress: func(progress.Summary) {}, OnFailure: r.addFailure})
 	r.importer.guard, r.importer.maxLaterSize = f, f.store.GetMaxTileSize()
-	r.importer.onCopied = func(copied objectCopy) {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if r.changedLocalities[tile.GetLocalityPrefix(copied.listed.Key)] = true; copied.condition.IfAbsent {
-			r.addedCount++
-		}
-	}
+	r.importer.onCopied = func(copied objectCopy) { r.addToSet(r.changedLocalities, tile.GetLocalityPrefix(copied.listed.Key)) }
+	r.importer.onUnsettled = func(key string) { r.addToSet(r.unsettled, key) }
 	return r, r.importer.loadPolicy(ctx)
 }
 
+func (r *round) addToSet(set map[string]bool, name string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	set[name] = true
+}
+
+// addFailure takes the destination's key with a deleteError, and otherwise the source's.
 func (r *round) addFailure(key string, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch _, isDelete := errors.AsType[deleteError](err); {
-	case isDelete:
+	_, isDelete := errors.AsType[deleteError](err)
+	if isDelete {
+		key = replaceDirectory(key, r.Destination.Prefix, r.SourceLocation.Prefix)
+	}
+	switch {
+	case !r.ownsKey(key): // Its own partition retries it.
+	case isDelete && isKeyProtected(err) && (!r.mayHaveStaleHold || !errors.Is(err, client.ErrLegalHold)):
 		r.retainedCount++
-	case errors.Is(err, errNewer): // Only during a suspension, which keeps such tiles.
+		r.protectedDirectories[max(tile.GetLocalityPrefix(key), r.SourceLocation.Prefix)] = true
+	case errors.Is(err, errNewer) && !errors.Is(err, errDatedAhead): // Only during a suspension, which keeps such tiles.
+	case len(r.unfinished) >= r.maxPendingCount && r.unfinished[key] == nil:
+		r.overflowCount++
 	default:
-		if r.newFailures[key] = true; len(r.newFailures) <= maxLoggedFailureCount {
+		if r.unfinished[key] = err; len(r.unfinished) <= maxLoggedFailureCount && !errors.Is(err, errWaiting) {
 			r.Logger.Warn("a tile was not copied", "key", key, "error", err)
 		}
 	}
 }
 
-// applyChanges copies before it deletes, so that a renamed tile keeps one name, and writes the markers last.
-func (r *round) applyChanges(ctx context.Context, changes []client.Change, retriedKeys []string) error {
-	changed, staleMarkers := r.newRangeSet(), r.newRangeSet()
-	for _, change := range changes {
+// applyChanges writes the markers last.
+func (r *round) applyChanges(ctx context.Context) error {
+	changed := r.newRangeSet()
+	for _, change := range r.changes {
 		if !change.IsPurge {
 			r.events[change.Slide] = change.Event
 			changed.addChange(change)
@@ -89,69 +117,54 @@ func (r *round) applyChanges(ctx context.Context, changes []client.Change, retri
 	for slide, event := range r.events {
 		if event == client.EventCompleted {
 			changed.addKey(slide + tile.CompletionMarker)
-		} else if slide != "" {
-			staleMarkers.addKey(slide + tile.CompletionMarker)
 		}
 	}
-	for _, key := range retriedKeys {
+	for _, key := range r.retriedKeys {
 		changed.addKey(key)
 	}
-	if err := r.copyRanges(ctx, changed.ranges, func(slide string, marker s3client.Entry) { r.markers[slide] = marker }); err != nil {
+	if err := r.mirrorRanges(ctx, changed.ranges, func(slide string, marker s3client.Entry) { r.markers[slide] = marker }); err != nil {
 		return err
 	}
 	r.foundCount = r.importer.Summary.FoundCount + int64(len(r.markers))
-	// A slide loses its marker before its tiles.
-	if err := r.deleteRanges(ctx, staleMarkers.ranges); err != nil {
-		return err
-	}
-	if err := r.deleteRanges(ctx, changed.ranges); err != nil {
-		return err
-	}
-	if err := r.completeSlides(ctx); err != nil {
-		return err
-	}
-	if count := len(r.failedKeys) + len(r.newFailures); count > maxFailedKeyCount {
-		return fmt.Errorf("%d tiles could not be copied; the follower continues once at most %d fail", count, maxFailedKeyCount)
-	}
-	return nil
+	err := r.completeSlides(ctx)
+	r.failUnsettled()
+	return err
 }
 
 func (f *follower) newRangeSet() *rangeSet { return &rangeSet{directory: f.SourceLocation.Prefix} }
 
-func (r *round) copyRanges(ctx context.Context, ranges []tile.SlideRange, addMarker func(string, s3client.Entry)) error {
-	r.listed = keySet{}
+// mirrorRanges copies before it deletes, so that a renamed tile keeps one name. It passes the markers to addMarker instead.
+func (r *round) mirrorRanges(ctx context.Context, ranges []tile.SlideRange, addMarker func(string, s3client.Entry)) error {
+	for range maxSettlePassCount {
+		listed := keySet{}
+		clear(r.unsettled)
+		if err := r.copyRanges(ctx, ranges, listed, addMarker); err != nil {
+			return err
+		} else if err := r.deleteRanges(ctx, ranges, listed); err != nil || len(r.unsettled) == 0 {
+			return err
+		}
+		unsettled := r.newRangeSet()
+		for key := range r.unsettled {
+			unsettled.addKey(key)
+		}
+		ranges = unsettled.ranges
+	}
+	r.failUnsettled()
+	return nil
+}
+
+func (r *round) failUnsettled() {
+	for _, key := range slices.Collect(maps.Keys(r.unsettled)) {
+		r.importer.AddFailure(key, errUnsettled)
+	}
+	clear(r.unsettled)
+}
+
+// copyRanges adds the keys that it finds in the source to listed.
+func (r *round) copyRanges(ctx context.Context, ranges []tile.SlideRange, listed keySet, addMarker func(string, s3client.Entry)) error {
 	return r.importer.copyAllButMarkers(ctx, func(ctx context.Context) iter.Seq2[[]s3client.Entry, error] {
-		return r.importer.listChangedObjects(ctx, slices.Clone(ranges), r.listed)
+		return r.importer.listChangedObjects(ctx, slices.Clone(ranges), listed)
 	}, addMarker)
 }
 
-// deleteRanges deletes the tiles that both a listing and a read of the source lack.
-func (r *round) deleteRanges(ctx context.Context, ranges []tile.SlideRange) error {
-	if !r.mayDelete() {
-		return nil
-	}
-	i := r.importer
-	err := visitRanges(ctx, i.listDestinationRanges, slices.Clone(ranges), func(ctx context.Context, ranges []tile.SlideRange, page protocol.SlideRangePage) error {
-		keys, err := i.findAbsentKeys(ctx, ranges, page, r.listed)
-		if err != nil || len(keys) == 0 {
-			return err
-		}
-		if err := r.admitDeletes(ctx, keys); err != nil {
-			return err
-		}
-		for index, key := range keys {
-			keys[index] = key[len(r.SourceLocation.Prefix):]
-		}
-		for part := range slices.Chunk(keys, s3client.MaxBatchKeyCount) {
-			if err := i.deleteIfAbsent(ctx, part); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if reason, isSuspension := errors.AsType[suspension](err); isSuspension {
-		r.suspendDeletes(string(reason))
-		return nil
-	}
-	return err
-}
+func ignoreMarker(string, s3client.Entry) {}

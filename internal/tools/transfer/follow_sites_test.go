@@ -10,6 +10,10 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +22,8 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/cluster/recovery"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/testing/clustertest"
 	"stripeseal/internal/tools/localcluster"
@@ -33,11 +39,13 @@ type site struct {
 	store *client.Client
 }
 
-func startSite(t *testing.T) site {
+func startSite(t *testing.T) site { return startSiteOfSize(t, 5) }
+
+func startSiteOfSize(t *testing.T, nodeCount int) site {
 	if testing.Short() {
 		t.Skip("starts clusters of processes")
 	}
-	cluster := clustertest.Start(t, localcluster.Options{ChunkSize: 128 << 10, JournalSize: 128 << 20})
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: nodeCount, ChunkSize: 128 << 10, JournalSize: 128 << 20})
 	config := cluster.GetClientConfig()
 	config.Timeout = 20 * time.Second
 	store, err := client.Dial(t.Context(), config)
@@ -46,14 +54,48 @@ func startSite(t *testing.T) site {
 	return site{cluster, store}
 }
 
+func (s site) openEndpoint() (*rpc.Endpoint, error) {
+	return rpc.NewEndpoint(rpc.Config{AccessKey: s.AccessKey, SecretKey: s.SecretKey})
+}
+
 func (s site) administer(t *testing.T, request control.AdminRequest) {
 	t.Helper()
-	config := s.GetClientConfig()
-	endpoint, err := rpc.NewEndpoint(rpc.Config{AccessKey: config.AccessKey, SecretKey: config.SecretKey})
+	endpoint, err := s.openEndpoint()
 	requireNoError(t, err)
 	defer endpoint.Close()
-	_, err = control.Administer(t.Context(), sched.Real{}, endpoint, config.Addresses, request)
+	_, err = control.Administer(t.Context(), sched.Real{}, endpoint, s.GetClientConfig().Addresses, request)
 	requireNoError(t, err)
+}
+
+func (s site) visitUnreadable(ctx context.Context, visit func(bucket, key string)) error {
+	endpoint, err := s.openEndpoint()
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	command := &recovery.Command{Scheduler: sched.Real{}, Transport: endpoint, Addresses: s.GetClientConfig().Addresses, Output: io.Discard}
+	return command.VisitUnreadable(ctx, visit)
+}
+
+func (s site) runCommand(t *testing.T, arguments ...string) string {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), append(arguments, "--dir", s.Options.Directory)...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%q returned %v and %s", arguments, err, output)
+	}
+	return string(output)
+}
+
+// recoverWithoutSSDs erases the SSDs of the nodes from firstIndex on, and runs a forced recovery.
+func (s site) recoverWithoutSSDs(t *testing.T, firstIndex int) {
+	t.Helper()
+	for index := firstIndex; index < len(s.Nodes); index++ {
+		requireNoError(t, s.KillNode(index))
+	}
+	for _, node := range s.Nodes[firstIndex:] {
+		requireNoError(t, os.RemoveAll(filepath.Join(node.Directory, "state")))
+	}
+	s.runCommand(t, "recover", "--yes")
 }
 
 // sitePair is a bucket at two sites, with a proxy in front of the source.
@@ -64,6 +106,8 @@ type sitePair struct {
 	proxyURL     string
 	// intercept, unless nil, may answer a request itself.
 	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request, http.Handler) bool]
+	// beforeWrite, unless nil, is called between the fence of each write of a follower and its other checks.
+	beforeWrite atomic.Pointer[func()]
 }
 
 func newSitePair(t *testing.T, main, backup site, bucket string) *sitePair {
@@ -96,11 +140,16 @@ func (f runningFollower) stop() error {
 	return f.wait()
 }
 
-func (p *sitePair) newJob() BucketImport {
+func (p *sitePair) openSource(accessKey, secretKey string) *s3client.Bucket {
 	source, err := s3client.NewBucket(s3client.Config{
-		Endpoints: []string{p.proxyURL}, Region: "any", Bucket: p.bucket, AccessKey: p.main.AccessKey, SecretKey: p.main.SecretKey, Timeout: 10 * time.Second,
+		Endpoints: []string{p.proxyURL}, Region: "any", Bucket: p.bucket, AccessKey: accessKey, SecretKey: secretKey, Timeout: 10 * time.Second,
 	})
 	requireNoError(p.t, err)
+	return source
+}
+
+func (p *sitePair) newJob() BucketImport {
+	source := p.openSource(p.main.AccessKey, p.main.SecretKey)
 	return BucketImport{Source: source, SourceLocation: Location{Bucket: p.bucket}, Destination: Location{Bucket: p.bucket}, RequestCount: 16, Deletes: true}
 }
 
@@ -115,7 +164,12 @@ func (p *sitePair) startFollower(configure func(*Follow)) runningFollower {
 	result := make(chan error, 1)
 	go func() {
 		defer job.Source.Close()
-		result <- FollowBucket(ctx, p.backup.store, job)
+		result <- FollowBucket(router.WithFenceCheck(ctx, func() error {
+			if beforeWrite := p.beforeWrite.Load(); beforeWrite != nil {
+				(*beforeWrite)()
+			}
+			return nil
+		}), p.backup.store, job)
 	}()
 	running := runningFollower{cancel, sync.OnceValue(func() error { return <-result })}
 	p.t.Cleanup(func() { _ = running.stop() })
@@ -150,7 +204,7 @@ func (p *sitePair) waitUntilCurrent() status.Backup {
 	p.t.Helper()
 	now := time.Now()
 	return p.waitForBackup("the backup is current", func(backup status.Backup) bool {
-		return backup.CompleteUntil.After(now) && !backup.Partitions[0].IsScanningForDeletes
+		return backup.CompleteUntil.After(now) && !slices.ContainsFunc(backup.Partitions, func(partition status.BackupPartition) bool { return partition.IsScanningForDeletes })
 	})
 }
 
@@ -234,4 +288,14 @@ func truncateResponse(writer http.ResponseWriter, request *http.Request, forward
 	_, _ = io.CopyN(writer, recorded.Body, int64(recorded.Body.Len()/2))
 	_ = http.NewResponseController(writer).Flush()
 	panic(http.ErrAbortHandler)
+}
+
+// forwardAndCall calls afterRequest between the source's answer to request and its delivery.
+func forwardAndCall(writer http.ResponseWriter, request *http.Request, forward http.Handler, afterRequest func()) {
+	recorded := httptest.NewRecorder()
+	forward.ServeHTTP(recorded, request)
+	afterRequest()
+	maps.Copy(writer.Header(), recorded.Header())
+	writer.WriteHeader(recorded.Code)
+	_, _ = writer.Write(recorded.Body.Bytes())
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/status"
 )
@@ -35,6 +34,12 @@ var followTests = map[string]func(*sitePair){
 	"stale":      testStaleMarker,
 	"round-loss": testSourceIsReplacedDuringARound, "round-failover": testFailoverDuringARound,
 	"expired": testMassDelete, "once": testPlainImportCompletesSlides,
+	"guard": testGuardCountsEveryDelete, "guard-under": testGuardAdmitsUnderHalf, "first-round": testSourceIsReplacedAfterAFailedFirstRound,
+	"cycle": testCyclesAreRefused, "failback": testFailbackKeepsHolds, "retry": testRetriedCopyAfterFailover, "rescan": testRescanDuringARound,
+	"rename": testRenameDuringARound, "foreign": testPartitionsShareASlide, "quota": testDeletesFreeTheQuota, "denied": testDeniedDeleteIsRetried,
+	"retention": testRetentionFollowsEarlierChanges, "hold-again": testHoldIsSetAgain, "revoked": testSecondFailoverKeepsARevocation,
+	"recovered": testSourceIsReplacedAfterARecovery, "numbered": testNumberedDirectoriesUnderAPrefix, "imported": testImportedTilesAreCurrent,
+	"release": testDeleteWaitsForItsRelease, "suspended": testSuspensionCopiesRevocations,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -87,13 +92,16 @@ func testMarkerFollowsItsSlide(p *sitePair) {
 		p.putTiles(p.main, "first", keys...)
 		p.putTiles(p.main, "", slide+"_SUCCESS")
 	}
+	waitingCount := 0
 	for index := range partitionCount {
 		running := p.startFollower(func(job *Follow) { job.Partition = Partition{Index: index, Count: partitionCount} })
-		p.waitForBackup("the partition is complete", func(backup status.Backup) bool {
-			return len(backup.Partitions) > index && !backup.Partitions[index].CompleteUntil.IsZero()
+		// A partition is not complete while its marker waits for the keys of a later one.
+		p.waitForBackup("the partition is complete, or a marker waits", func(backup status.Backup) bool {
+			return len(backup.Partitions) > index && (!backup.Partitions[index].CompleteUntil.IsZero() || backup.FailedTileCount > waitingCount)
 		})
 		requireNoError(p.t, running.stop())
 		stored := p.listVersions(p.backup, "")
+		waitingCount = p.getBackup().FailedTileCount
 		for slide, keys := range slides {
 			if stored[slide+"_SUCCESS"] != "" && (stored[keys[0]] == "" || stored[keys[1]] == "") {
 				p.t.Fatalf("the backup has the marker of %q, but only %q", slide, stored)
@@ -334,17 +342,4 @@ func testOneOwnerAndFailover(p *sitePair) {
 	p.backup.administer(p.t, control.AdminRequest{Action: control.FailOver, Bucket: p.bucket})
 	requireErrorText(p.t, second.wait(), "has failed over")
 	requireErrorText(p.t, p.startFollower(nil).wait(), "has failed over")
-}
-
-func TestMassDeleteIsSuspended(t *testing.T) {
-	var state clustermap.FollowerProgress
-	start := time.Unix(1e9, 0)
-	addTiles(&state, 1_000_000, start)
-	addTiles(&state, -400_000, start.Add(time.Hour))
-	if isMassDelete(state.PeakTileCount, 500_000) || !isMassDelete(state.PeakTileCount, 499_999) || isMassDelete(minSuspendedLoss-1, 0) {
-		t.Errorf("with the peak %d, expected a suspension below 500,000 tiles, and none for a small bucket", state.PeakTileCount)
-	}
-	if addTiles(&state, 0, start.Add(peakPeriod+time.Second)); isMassDelete(state.PeakTileCount, 499_999) {
-		t.Errorf("the peak is still %d after %v", state.PeakTileCount, peakPeriod)
-	}
 }

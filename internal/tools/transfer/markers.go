@@ -20,6 +20,20 @@ func getDescriptorKey(slide string) (key string, isDeepZoom bool) {
 	return name + tile.DeepZoomExtension, isDeepZoom
 }
 
+// listEnclosingSlides returns each directory whose marker must not outlast key: those from its own up to its locality or
+// the outermost Zarr, and the slide of a descriptor.
+func listEnclosingSlides(key string) (slides []string) {
+	if name, isDescriptor := strings.CutSuffix(key, tile.DeepZoomExtension); isDescriptor {
+		slides = append(slides, name+tile.DeepZoomSuffix)
+	}
+	for index, localityLength := 0, len(tile.GetLocalityPrefix(key)); index < len(key); index++ {
+		if key[index] == '/' && (index+1 >= localityLength || isZarr(key[:index+1])) {
+			slides = append(slides, key[:index+1])
+		}
+	}
+	return slides
+}
+
 // markerQueue holds markers back. The names of its slides and failures are all keys, or all paths.
 type markerQueue[Marker any] struct {
 	markers map[string]Marker

@@ -5,18 +5,30 @@ import "stripeseal/internal/cluster/clustermap"
 // MaxFollowerSize limits the JSON of a clustermap.Follower.
 const MaxFollowerSize = 128 << 10
 
+// FailedOverMessage is in the error of a FollowerRequest for a bucket that has failed over.
+const FailedOverMessage = "has failed over to this cluster"
+
 // FollowerRequest saves the Progress of Follower, unless the stored record has another Owner or a later Sequence.
 // MapResponse.Follower is the stored record afterwards, or nil.
 type FollowerRequest struct {
 	Follower clustermap.Follower `json:"follower"`
-	// IsClaim instead sets the Owner, and creates the record if there is none.
+	// IsClaim instead sets the Owner. If there is no record, it creates one with the Cursor of Progress.
 	IsClaim bool `json:"is_claim,omitempty"`
+	// ListsOrigins instead changes nothing. The response has the Origins of all followers into the Bucket and Prefix.
+	ListsOrigins bool `json:"lists_origins,omitempty"`
 	// Standby, unless nil, replaces that of the bucket if Progress is saved.
 	Standby *Standby `json:"standby,omitempty"`
+}
+
+// OriginList is the response to GET /BUCKET?origins.
+type OriginList struct {
+	Origins []clustermap.Origin `json:"origins"`
 }
 
 // Standby is what a failover puts in force. Credentials is keyed by access key.
 type Standby struct {
 	Settings    clustermap.StandbySettings       `json:"settings,omitzero"`
 	Credentials map[string]clustermap.Credential `json:"credentials,omitempty"`
+	// OnlyRevokes changes nothing, except that it removes the stored credentials that Credentials lacks.
+	OnlyRevokes bool `json:"only_revokes,omitempty"`
 }

@@ -1,0 +1,136 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
+)
+
+// This file keeps a source that has lost its data from emptying the backup.
+
+const (
+	// Deletes are suspended before those of any deletePeriod exceed half of a partition, unless they are under minSuspendedLoss.
+	deletePeriod     = 24 * time.Hour
+	minSuspendedLoss = 100_000
+	// The partition's tiles are counted again whenever the deletes have doubled, unless there are countFactor times as many
+	// tiles. A count stops at twice that.
+	countFactor = 16
+)
+
+// suspension is an error that suspends the deletes. It is a clustermap.FollowerProgress.Suspension.
+type suspension string
+
+func (s suspension) Error() string { return string(s) }
+
+func formatNow() string { return time.Now().UTC().Format(time.RFC3339) }
+
+func (f *follower) mayDelete() bool { return f.Deletes && f.progress.Suspension == "" }
+
+func (f *follower) suspendDeletes(reason string) {
+	f.Logger.Warn("deletes are suspended, and newer tiles are kept, until `stripeseal backup reset`", "reason", reason)
+	if f.progress.Suspension == "" {
+		f.progress.Suspension, f.progress.DeleteScans, f.scanned = limitText(reason), nil, nil
+	}
+}
+
+// deleteWindow is a clustermap.FollowerProgress.DeleteCounts.
+type deleteWindow []clustermap.DeleteCount
+
+// slideTo returns a copy that covers the deletePeriod before now, and has an element for the present as its last.
+func (w deleteWindow) slideTo(now time.Time) deleteWindow {
+	hour := now.UTC().Truncate(time.Hour)
+	w = slices.DeleteFunc(slices.Clone(w), func(count clustermap.DeleteCount) bool { return hour.Sub(count.Hour) > deletePeriod })
+	if len(w) == 0 || w[len(w)-1].Hour.Before(hour) {
+		w = append(w, clustermap.DeleteCount{Hour: hour})
+	}
+	return w
+}
+
+// getTotals returns the deletes, and the most tiles that the partition has had.
+func (w deleteWindow) getTotals() (deletedCount, peakCount int64) {
+	for _, count := range w {
+		deletedCount, peakCount = deletedCount+count.DeletedCount, max(peakCount, count.TileCount)
+	}
+	return deletedCount, peakCount
+}
+
+func (j *Follow) isMassDelete(deletedCount, peakCount int64) bool {
+	return deletedCount >= j.minSuspendedCount && deletedCount > peakCount/2
+}
+
+// admitDeletes stores count more deletes, or returns a suspension. It follows the reads that have found their keys absent.
+func (r *round) admitDeletes(ctx context.Context, count int64) error {
+	if first, err := r.Source.FindEntry(ctx, r.SourceLocation.Prefix); err != nil {
+		return err
+	} else if err := r.confirmSource(ctx); err != nil {
+		return err
+	} else if first == nil {
+		return suspension("the source was empty at " + formatNow())
+	} else if count == 0 {
+		return nil
+	}
+	window := deleteWindow(r.progress.DeleteCounts).slideTo(time.Now())
+	present := &window[len(window)-1]
+	present.DeletedCount += count
+	deletedCount, peakCount := window.getTotals()
+	r.deletedAtLastCount = min(r.deletedAtLastCount, deletedCount)
+	mayMatter := deletedCount > max(peakCount, r.minSuspendedCount)/countFactor
+	if mayMatter && (deletedCount >= 2*r.deletedAtLastCount || r.isMassDelete(deletedCount, peakCount)) {
+		tileCount, err := r.countTiles(ctx, 2*countFactor*deletedCount)
+		if err != nil {
+			return fmt.Errorf("count the tiles of the destination: %w", err)
+		}
+		present.TileCount, peakCount, r.deletedAtLastCount = max(present.TileCount, tileCount), max(peakCount, tileCount), deletedCount
+	}
+	if r.isMassDelete(deletedCount, peakCount) {
+		return suspension(fmt.Sprintf("the source had lost over half of %d tiles within a day at %s", peakCount, formatNow()))
+	}
+	r.progress.DeleteCounts = window
+	err := r.saveProgress(ctx)
+	if err != nil {
+		r.subtractDeletes(count)
+	}
+	return err
+}
+
+// subtractDeletes takes some of the deletes of the last admitDeletes.
+func (r *round) subtractDeletes(count int64) {
+	if count > 0 {
+		r.progress.DeleteCounts[len(r.progress.DeleteCounts)-1].DeletedCount -= count
+	}
+}
+
+// countTiles returns the partition's tiles in the destination, or at least limit.
+func (r *round) countTiles(ctx context.Context, limit int64) (int64, error) {
+	errLimit := errors.New("the limit is reached")
+	var count atomic.Int64
+	for page := (&client.ChangePage{HasMore: true}); page.HasMore; {
+		var err error
+		if page, err = r.listDestinationSlides(ctx, r.SourceLocation.Prefix, page.Cursor); err != nil {
+			return 0, err
+		}
+		slides := r.newRangeSet()
+		for _, change := range page.Changes {
+			slides.addRange(change.Slide, "", "")
+		}
+		if err := visitRanges(ctx, r.importer.listDestinationRanges, slides.ranges, func(_ context.Context, _ []tile.SlideRange, listed protocol.SlideRangePage) error {
+			if count.Add(int64(len(listed.Tiles))) >= limit {
+				return errLimit
+			}
+			return nil
+		}); errors.Is(err, errLimit) {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return count.Load(), nil
+}

@@ -1,0 +1,290 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/transport/protocol"
+)
+
+// This file tests that a follower passes no unfinished work, and writes only what it owns.
+
+func requireSuperseded(t *testing.T, err error) {
+	t.Helper()
+	if _, isSuperseded := errors.AsType[supersededError](err); !isSuperseded {
+		t.Fatalf("the follower returned %v, expected that it is superseded", err)
+	}
+}
+
+// copyOnce leaves a current backup without a running follower.
+func (p *sitePair) copyOnce(configure func(*Follow)) {
+	p.t.Helper()
+	running := p.startFollower(configure)
+	p.waitUntilCurrent()
+	requireNoError(p.t, running.stop())
+}
+
+// runOneRound calls afterRequest after each request to the source, and before its response.
+func (p *sitePair) runOneRound(afterRequest func(*http.Request)) {
+	p.t.Helper()
+	p.intercept.Store(new(func(writer http.ResponseWriter, request *http.Request, forward http.Handler) bool {
+		forwardAndCall(writer, request, forward, func() { afterRequest(request) })
+		return true
+	}))
+	previous := p.getBackup().CompleteUntil
+	running := p.startFollower(func(job *Follow) { job.Interval = time.Hour })
+	p.waitForBackup("the round has ended", func(backup status.Backup) bool { return backup.CompleteUntil.After(previous) })
+	requireNoError(p.t, running.stop())
+	p.intercept.Store(nil)
+}
+
+// The follower is paused between a fence and its write, while a client puts and deletes the key after a failover.
+func testRetriedCopyAfterFailover(p *sitePair) {
+	p.copyOnce(nil)
+	p.putTiles(p.main, "first", "a/1")
+	isPaused, isResumed := make(chan struct{}), make(chan struct{})
+	p.beforeWrite.Store(new(sync.OnceFunc(func() { close(isPaused); <-isResumed })))
+	running := p.startFollower(nil)
+	<-isPaused
+	p.backup.administer(p.t, control.AdminRequest{Action: control.FailOver, Bucket: p.bucket})
+	p.putTiles(p.backup, "after the failover", "a/1")
+	requireNoError(p.t, p.backup.store.Delete(p.t.Context(), p.bucket, "a/1"))
+	close(isResumed)
+	requireSuperseded(p.t, running.wait())
+	p.requireVersions("", map[string]string{})
+}
+
+// The key is overwritten before the round. It is absent in every other response, from the first or the second one on.
+func testRescanDuringARound(p *sitePair) {
+	p.putTiles(p.main, "kept", "kept/1")
+	for flipCount := 1; flipCount <= 5; flipCount++ {
+		key, isPresent, remainingCount := fmt.Sprint("s", flipCount, "/tile"), flipCount%2 == 0, flipCount
+		p.putTiles(p.main, "stale", key)
+		p.copyOnce(nil)
+		if p.putTiles(p.main, "second", key); !isPresent {
+			p.deleteTiles(key)
+		}
+		var mutex sync.Mutex
+		p.runOneRound(func(request *http.Request) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if request.Method != http.MethodPost || remainingCount == 0 {
+				return
+			}
+			if remainingCount, isPresent = remainingCount-1, !isPresent; isPresent {
+				p.putTiles(p.main, "later", key)
+			} else {
+				p.deleteTiles(key)
+			}
+		})
+		if content, _, _ := p.backup.store.Get(p.t.Context(), p.bucket, key); string(content) == "stale" {
+			p.t.Fatalf("after %d changes during the round, complete_until has passed the overwrite of %q, which the backup lacks", flipCount, key)
+		}
+	}
+}
+
+func testRenameDuringARound(p *sitePair) {
+	p.putTiles(p.main, "content", "a/2")
+	p.copyOnce(nil)
+	p.putTiles(p.main, "other", "a/1", "a/2", "a/3")
+	rename := sync.OnceFunc(func() {
+		p.putTiles(p.main, "other", "z/2")
+		p.deleteTiles("a/2")
+	})
+	p.runOneRound(func(request *http.Request) {
+		if request.URL.Query().Has("sync") && strings.Contains(request.URL.RawQuery, "cursor=") {
+			rename()
+		}
+	})
+	if stored := p.listVersions(p.backup, ""); stored["a/2"] == "" && stored["z/2"] == "" {
+		p.t.Fatalf("the backup has %q, expected one name of the renamed tile", stored)
+	}
+}
+
+// The slide is in the first partition, and its part in the second.
+func testPartitionsShareASlide(p *sitePair) {
+	first := protocol.ChangeFilter{PartitionCount: 2}
+	for _, formats := range [][2]string{{"z%d.zarr/", "z%d.zarr/labels/0"}, {"d%d/S_files/", "d%d/S.dzi"}} {
+		var slide, part string
+		for number := 0; slide == "" || !first.IsInPartition(slide) || first.IsInPartition(part); number++ {
+			slide, part = fmt.Sprintf(formats[0], number), fmt.Sprintf(formats[1], number)
+		}
+		startPartition := func(index int) runningFollower {
+			return p.startFollower(func(job *Follow) { job.Partition = Partition{Index: index, Count: 2} })
+		}
+		p.putTiles(p.main, "content", slide+"0/0", part)
+		p.putTiles(p.main, "", slide+"_SUCCESS")
+		running := startPartition(0)
+		p.waitForBackup("the marker waits", func(backup status.Backup) bool { return backup.FailedTileCount > 0 })
+		if stored := p.listVersions(p.backup, ""); stored[part] != "" || stored[slide+"_SUCCESS"] != "" {
+			p.t.Fatalf("the first partition has written %q, expected neither %q nor the marker", stored, part)
+		}
+		second := startPartition(1)
+		p.requireMirror()
+		requireNoError(p.t, running.stop())
+		p.deleteTiles(slide + "_SUCCESS")
+		p.deleteTiles(part)
+		p.waitForBackup("the part is deleted", func(status.Backup) bool { return p.listVersions(p.backup, "")[part] == "" })
+		if p.listVersions(p.backup, slide)["_SUCCESS"] != "" {
+			p.t.Fatalf("the marker of %q has outlasted %q", slide, part)
+		}
+		requireNoError(p.t, second.stop())
+	}
+}
+
+// More keys fail than the follower remembers.
+func testDeletesFreeTheQuota(p *sitePair) {
+	p.putTiles(p.main, "first", append(formatKeys("old/%d", 100), "kept/1")...)
+	p.startFollower(func(job *Follow) { job.maxPendingCount = 4 })
+	p.waitUntilCurrent()
+	requireNoError(p.t, p.backup.store.SetBucketSettings(p.t.Context(), p.bucket, client.BucketSettings{QuotaTileCount: new(int64(100))}))
+	p.waitForBackup("the quota is reached", func(status.Backup) bool {
+		_, err := p.backup.store.Put(p.t.Context(), p.bucket, client.Tile{Key: "old/0"})
+		return errors.Is(err, client.ErrQuotaExceeded)
+	})
+	p.putTiles(p.main, "first", formatKeys("new/s%d/a", 20)...)
+	p.waitForBackup("the tiles fail", func(backup status.Backup) bool { return backup.FailedTileCount > 0 })
+	p.deletePrefix("old/")
+	p.requireMirror()
+}
+
+func testDeniedDeleteIsRetried(p *sitePair) {
+	p.putTiles(p.main, "first", "a/1", "b/1")
+	p.copyOnce(nil)
+	hold := client.LegalHold{Prefix: "a/", Name: "case", Reason: "test"}
+	requireNoError(p.t, p.backup.store.SetLegalHolds(p.t.Context(), p.bucket, hold))
+	p.deleteTiles("a/1")
+	p.copyOnce(nil)
+	if directories := p.getBackup().ProtectedDirectories; !slices.Equal(directories, []string{"a/"}) {
+		p.t.Fatalf("the protected directories are %q, expected a/", directories)
+	}
+	requireNoError(p.t, p.backup.store.ReleaseLegalHolds(p.t.Context(), p.bucket, hold))
+	p.startFollower(nil)
+	p.waitForBackup("the delete is repeated", func(backup status.Backup) bool { return len(backup.ProtectedDirectories) == 0 })
+	p.requireMirror()
+}
+
+func TestProtectedDirectoriesAreBounded(t *testing.T) {
+	directories := append(formatKeys("root/study/slide-%d/", 5000), "root/other/a/", "root/other/a/b/")
+	if merged := mergeDirectories(directories, "root/"); !slices.Equal(merged, []string{"root/other/", "root/study/"}) {
+		t.Errorf("the directories are %q, expected the two parents", merged)
+	}
+}
+
+func testRetentionFollowsEarlierChanges(p *sitePair) {
+	p.putTiles(p.main, "first", "a/1", "a/2")
+	p.copyOnce(copyProtections)
+	p.putTiles(p.main, "second", "a/1")
+	p.deleteTiles("a/2")
+	requireNoError(p.t, p.main.store.SetBucketSettings(p.t.Context(), p.bucket, client.BucketSettings{Retention: new(time.Hour)}))
+	p.startFollower(copyProtections)
+	p.requireMirror()
+	if bucket, err := p.backup.store.GetBucket(p.t.Context(), p.bucket); err != nil || bucket.Policy.Retention != time.Hour {
+		p.t.Fatalf("the backup's bucket is %+v and %v, expected the retention", bucket, err)
+	}
+}
+
+func testHoldIsSetAgain(p *sitePair) {
+	hold := client.LegalHold{Prefix: "a/", Name: "case", Reason: "test"}
+	p.putTiles(p.main, "first", "a/1")
+	requireNoError(p.t, p.main.store.SetLegalHolds(p.t.Context(), p.bucket, hold))
+	p.copyOnce(copyProtections)
+	requireNoError(p.t, p.main.store.ReleaseLegalHolds(p.t.Context(), p.bucket, hold))
+	p.putTiles(p.main, "second", "a/1")
+	time.Sleep(time.Second) // The resolution of LegalHold.SetAt.
+	requireNoError(p.t, p.main.store.SetLegalHolds(p.t.Context(), p.bucket, hold))
+	p.startFollower(copyProtections)
+	p.requireMirror()
+	p.requireHolds("case")
+}
+
+// Three buckets have the credential. The follower of the last one stores it again after its revocation.
+func testSecondFailoverKeepsARevocation(p *sitePair) {
+	const accessKey = "SHAREDBYALLBUCKETS00"
+	standby := &protocol.Standby{Credentials: map[string]clustermap.Credential{accessKey: {SecretKey: strings.Repeat("s", 16), Verbs: []clustermap.Verb{clustermap.VerbRead}}}}
+	var sequence atomic.Uint64
+	storeStandby := func(bucket string) {
+		requireNoError(p.t, ensureBucket(p.t.Context(), p.backup.store, bucket))
+		record := clustermap.Follower{FollowerName: clustermap.FollowerName{Bucket: bucket, Partition: 1, PartitionCount: 1}, Owner: "test", Sequence: sequence.Add(1)}
+		for _, request := range []protocol.FollowerRequest{{Follower: record, IsClaim: true}, {Follower: record, Standby: standby}} {
+			_, err := p.backup.store.UpdateFollower(p.t.Context(), request)
+			requireNoError(p.t, err)
+		}
+	}
+	requireEnabled := func(bucket string, expected bool) {
+		p.t.Helper()
+		if output := p.backup.runCommand(p.t, "backup", "failover", "--bucket", bucket); strings.Contains(output, accessKey) != expected {
+			p.t.Fatalf("the failover of %q printed %q; enables the credential: expected %v", bucket, output, expected)
+		}
+	}
+	buckets := formatKeys(p.bucket+"-%d", 3)
+	for _, bucket := range buckets {
+		storeStandby(bucket)
+	}
+	requireEnabled(buckets[0], true)
+	p.backup.administer(p.t, control.AdminRequest{Action: control.RevokeCredential, AccessKey: accessKey})
+	requireEnabled(buckets[1], false)
+	storeStandby(buckets[2])
+	requireEnabled(buckets[2], false)
+	// The last step of a failback.
+	p.backup.administer(p.t, control.AdminRequest{Action: control.ResetBackup, Bucket: buckets[0]})
+	storeStandby(buckets[0])
+	requireEnabled(buckets[0], true)
+}
+
+func testDeleteWaitsForItsRelease(p *sitePair) {
+	hold := client.LegalHold{Prefix: "a/", Name: "case", Reason: "test"}
+	p.putTiles(p.main, "first", "a/1", "b/1")
+	requireNoError(p.t, p.main.store.SetLegalHolds(p.t.Context(), p.bucket, hold))
+	p.startFollower(copyProtections)
+	p.waitUntilCurrent()
+	p.intercept.Store(new(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) bool {
+		if request.URL.Query().Has("configuration") {
+			writer.WriteHeader(http.StatusForbidden)
+		}
+		return request.URL.Query().Has("configuration")
+	}))
+	p.waitForBackup("the configuration is not copied", func(backup status.Backup) bool { return backup.HasOtherError })
+	requireNoError(p.t, p.main.store.ReleaseLegalHolds(p.t.Context(), p.bucket, hold))
+	p.deleteTiles("a/1")
+	deletedAt := time.Now()
+	if backup := p.waitForBackup("the delete is denied", func(backup status.Backup) bool {
+		return backup.FailedTileCount > 0 || backup.CompleteUntil.After(deletedAt)
+	}); backup.CompleteUntil.After(deletedAt) {
+		p.t.Fatalf("the status is %+v, expected it incomplete since %v", backup, deletedAt)
+	}
+	p.intercept.Store(nil)
+	p.requireMirror()
+}
+
+// A plain import keeps whole seconds of each time.
+func testImportedTilesAreCurrent(p *sitePair) {
+	second := time.Unix(1e9, 0)
+	putTile := func(key, contentType string, offset time.Duration) {
+		_, err := p.main.store.Put(p.t.Context(), p.bucket, client.Tile{Key: key, Attributes: client.Attributes{ContentType: contentType}, ModifiedAt: second.Add(offset)})
+		requireNoError(p.t, err)
+	}
+	putTile("a/equal", "image/png", time.Millisecond)
+	putTile("a/changed", "image/png", time.Millisecond)
+	job := p.newJob()
+	defer job.Source.Close()
+	_, err := ImportBucket(p.t.Context(), p.backup.store, job, recordFailures(map[string]string{}))
+	requireNoError(p.t, err)
+	putTile("a/changed", "image/jpeg", 2*time.Millisecond)
+	p.copyOnce(nil)
+	stored := p.backup.store.HeadBatch(p.t.Context(), p.bucket, []string{"a/equal", "a/changed"})
+	if !stored[0].Info.ModifiedAt.Equal(second) || stored[1].Info.Attributes.ContentType != "image/jpeg" {
+		p.t.Fatalf("the backup has %+v, expected that only the changed tile was copied again", stored)
+	}
+}
