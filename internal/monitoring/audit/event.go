@@ -156,13 +156,10 @@ type Record struct {
 // it describes, and a whole-slide file outside coordinate directories is its own.
 func GetSlide(key string) string {
 	localityPrefix := tile.GetLocalityPrefix(key)
-	switch extension := path.Ext(key); strings.ToLower(extension) {
-	case tile.DeepZoomExtension:
-		return strings.TrimSuffix(key, extension) + tile.DeepZoomSuffix
-	case ".svs", ".ndpi", ".tif", ".tiff", ".btf", ".qptiff", ".bif", ".czi", ".scn", ".mrxs", ".vsi", ".isyntax":
-		if !strings.Contains(key[len(localityPrefix):], "/") {
-			return key
-		}
+	if extension := path.Ext(key); strings.EqualFold(extension, tile.DeepZoomExtension) {
+		return tile.GetSlide(strings.TrimSuffix(key, extension) + tile.DeepZoomExtension)
+	} else if tile.HasWholeSlideExtension(key) && !strings.Contains(key[len(localityPrefix):], "/") {
+		return key
 	}
 	return localityPrefix
 }

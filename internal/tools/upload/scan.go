@@ -55,6 +55,10 @@ type source struct {
 	path, name string
 	// isOnlyPyramid means that its parent directory has no other Deep Zoom or Zarr slide.
 	isOnlyPyramid bool
+	// isBesideMarkedSlide means that it is a numbered directory without a marker, and that another beside it has one.
+	isBesideMarkedSlide bool
+	// markerPattern is Config.Marker.
+	markerPattern string
 }
 
 // fileVersion changes with every write to a file.
@@ -71,6 +75,8 @@ type file struct {
 	etag string
 	// comparison is the latest answer of the cluster.
 	comparison tile.Comparison
+	// slideVersion is empty, unless the file is the marker of a verified slide.
+	slideVersion string
 }
 
 // slide is the files that are uploaded and completed together, as one scan has found them.
@@ -80,6 +86,10 @@ type slide struct {
 	temporaryPaths []string
 	// children are the other slides directly inside a layoutDirectory.
 	children []source
+	// hasPyramid counts those in its numbered directories too. With that or hasNumberedSlide, its files belong to no slide.
+	hasPyramid, hasNumberedSlide bool
+	// directories is set by planMarkers.
+	directories []*markedDirectory
 	// isWholeFile, unless nil, is false for a file that is not written to its end.
 	isWholeFile func(key string, content []byte) bool
 	failure     atomic.Pointer[error]
@@ -109,7 +119,8 @@ func (s source) getBasePath() string {
 }
 
 func (s source) getDescriptorKey() string {
-	return strings.TrimSuffix(s.name, tile.DeepZoomSuffix) + tile.DeepZoomExtension
+	key, _ := tile.GetDescriptorKey(s.name)
+	return key
 }
 
 func isZarrDirectory(path string) bool {
@@ -141,7 +152,7 @@ func (s *slide) addDirectory(directory, prefix string) {
 	entries, err := os.ReadDir(directory)
 	s.setError(err)
 	var fileEntries []fs.DirEntry
-	var pyramids []source
+	var pyramids, numbered []source
 	isDescriptor := map[string]bool{}
 	for _, entry := range entries {
 		switch name := entry.Name(); {
@@ -151,7 +162,7 @@ func (s *slide) addDirectory(directory, prefix string) {
 		case !entry.IsDir():
 			fileEntries = append(fileEntries, entry)
 		default:
-			switch child := (source{path: filepath.Join(directory, name), name: prefix + name + "/"}); {
+			switch child := (source{path: filepath.Join(directory, name), name: prefix + name + "/", markerPattern: s.markerPattern}); {
 			case s.isPyramid():
 				s.addDirectory(child.path, child.name)
 			case strings.HasSuffix(child.name, tile.DeepZoomSuffix):
@@ -161,7 +172,7 @@ func (s *slide) addDirectory(directory, prefix string) {
 				child.layout = layoutZarr
 				pyramids = append(pyramids, child)
 			case tile.GetLocalityPrefix(child.name) != child.name:
-				s.addDirectory(child.path, child.name)
+				numbered = append(numbered, child)
 			default:
 				s.children = append(s.children, child)
 			}
@@ -170,7 +181,7 @@ func (s *slide) addDirectory(directory, prefix string) {
 	if len(pyramids) == 1 {
 		pyramids[0].isOnlyPyramid = true
 	}
-	s.children = append(s.children, pyramids...)
+	s.children, s.hasPyramid = append(s.children, pyramids...), s.hasPyramid || len(pyramids) > 0
 	infos, errs := make([]fs.FileInfo, len(fileEntries)), make([]error, len(fileEntries))
 	sourcefile.RunConcurrently(len(fileEntries), func(index int) { infos[index], errs[index] = fileEntries[index].Info() })
 	for index, entry := range fileEntries {
@@ -178,6 +189,7 @@ func (s *slide) addDirectory(directory, prefix string) {
 			s.addFile(filepath.Join(directory, entry.Name()), key, infos[index], errs[index])
 		}
 	}
+	s.addNumberedDirectories(numbered)
 }
 
 // addFile takes the result of os.Lstat.
@@ -216,7 +228,7 @@ func (s source) visitSlides(isSkipped func(source) bool, visit func(*slide) bool
 			return false
 		}
 	}
-	if s.layout == layoutDirectory && s.name == "" || slices.ContainsFunc(found.children, source.isPyramid) {
+	if s.layout == layoutDirectory && s.name == "" || found.hasPyramid || found.hasNumberedSlide {
 		for _, single := range found.files {
 			single.slide = &slide{source: source{layout: layoutFile, path: single.path, name: single.key}, files: []*file{single}}
 			if !tile.IsCompletionMarker(single.key) && !visit(single.slide) {

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/tools/progress"
@@ -30,27 +29,42 @@ func isLost(member *file) bool {
 	return member.comparison == tile.ComparisonLost || member.comparison == tile.ComparisonUnknown
 }
 
-// uploadGroup sends nothing of a slide if one of its keys has other content.
+// uploadGroup sends nothing of a slide if one of its keys has other content, or if it has stored tiles without a file.
 func (u *uploader) uploadGroup(ctx context.Context, slides []*slide) error {
-	var files []*file
+	var files, unmarked []*file
+	var directories []*markedDirectory
 	for _, found := range slides {
-		files = append(files, selectFiles(found.files, func(member *file) bool { return !tile.IsCompletionMarker(member.key) })...)
+		files, unmarked = append(files, found.listTiles()...), append(unmarked, found.planMarkers()...)
+		directories = append(directories, found.directories...)
 	}
-	isAny := func(*file) bool { return true }
+	if err := u.readStates(ctx, directories); err != nil {
+		return err
+	} else if err := u.runBatches(ctx, files, u.compareFiles); err != nil {
+		return err
+	}
+	for _, directory := range directories {
+		u.checkTileCount(directory)
+	}
 	for _, step := range []struct {
 		isSelected func(*file) bool
 		process    batchFunction
 	}{
-		{isAny, u.compareFiles},
 		{func(member *file) bool { return !isAbsent(member) }, u.checkStoredFiles},
 		{isLost, u.sendFiles},
 		{func(member *file) bool { return isAbsent(member) && !tile.IsDescriptor(member.key) }, u.sendFiles},
 		{func(member *file) bool { return isAbsent(member) && tile.IsDescriptor(member.key) }, u.sendFiles},
-		{isAny, u.verifyFiles},
 	} {
 		if err := u.runBatches(ctx, selectFiles(files, step.isSelected), step.process); err != nil {
 			return err
 		}
+	}
+	for _, directory := range directories {
+		if directory.isLeftOut {
+			unmarked = slices.Concat(unmarked, directory.files, directory.outerFiles)
+		}
+	}
+	if err := u.runBatches(ctx, unmarked, u.verifyFiles); err != nil {
+		return err
 	}
 	if err := u.completeSlides(ctx, slides); err != nil {
 		return err
@@ -182,7 +196,9 @@ func buildArchive(batch []*file) ([]byte, error) {
 			continue
 		}
 		header := &tar.Header{Name: member.key, Size: member.size}
-		if isLost(member) {
+		if member.slideVersion != "" {
+			header.PAXRecords = map[string]string{tile.IfSlideVersionRecord: member.slideVersion}
+		} else if isLost(member) {
 			// A retention permits only this form of a repair.
 			header.PAXRecords = map[string]string{tile.IfMatchRecord: member.etag}
 			if member.comparison == tile.ComparisonUnknown {
@@ -201,57 +217,4 @@ func buildArchive(batch []*file) ([]byte, error) {
 	}
 	err := archive.Close()
 	return buffer.Bytes(), err
-}
-
-// completeSlides puts the markers of the verified slides whose files have not changed, the outermost ones last.
-func (u *uploader) completeSlides(ctx context.Context, slides []*slide) error {
-	directories, markers, outermost := tile.SlideSet{}, map[string]*file{}, []*file(nil)
-	for _, found := range slides {
-		if len(found.files) == 0 || found.getError() != nil {
-			continue
-		}
-		if rescanned := found.scanSlide(); rescanned.getError() != nil || rescanned.computeFingerprint() != found.computeFingerprint() {
-			found.setError(errUnfinished)
-		}
-		if found.layout == layoutFile {
-			continue
-		}
-		files, own := found.indexFiles(), tile.SlideSet{}
-		for key := range files {
-			own.AddKey(found.name, key)
-		}
-		if found.isPyramid() && found.name != "" {
-			own.AddSlide(found.name)
-		}
-		keys := slices.Concat(own.ListMarkers()...)
-		isDivided := !found.isPyramid() && len(keys) > 0 && !slices.Contains(keys, found.name+tile.CompletionMarker)
-		if isDivided {
-			u.AddNotice("only the directories with a %s are completed in %q", tile.CompletionMarker, found.name)
-		}
-		for _, key := range keys {
-			directory, _ := tile.GetMarkedSlide(key)
-			directories.AddSlide(directory)
-			markers[key] = cmp.Or(files[key], &file{fileVersion: fileVersion{key: key}, slide: found})
-			if directory == found.name || isDivided {
-				outermost = append(outermost, markers[key])
-			}
-		}
-	}
-	for _, keys := range directories.ListMarkers() {
-		group := make([]*file, len(keys))
-		for index, key := range keys {
-			group[index] = markers[key]
-		}
-		err := u.runBatches(ctx, group, func(ctx context.Context, batch []*file) error {
-			return u.bucket.ExtractArchive(ctx, true, func(bool) ([]byte, error) { return buildArchive(batch) })
-		})
-		if err != nil {
-			return err
-		}
-	}
-	for _, marker := range selectFiles(outermost, func(*file) bool { return true }) {
-		u.AddSummary(progress.Summary{CompletedCount: 1})
-		u.AddNotice("completed %q", strings.TrimSuffix(marker.key, tile.CompletionMarker))
-	}
-	return nil
 }

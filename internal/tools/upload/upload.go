@@ -52,7 +52,7 @@ func SendSlides(ctx context.Context, bucket *s3client.Bucket, config Config, obs
 	if err != nil {
 		return progress.Summary{}, err
 	}
-	root := source{path: path}
+	root := source{path: path, markerPattern: config.Marker}
 	if config.Prefix != "" {
 		root.name = strings.TrimSuffix(config.Prefix, "/") + "/"
 	}
