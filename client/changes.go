@@ -72,6 +72,9 @@ type ChangeOptions struct {
 // ChangePage is consecutive changes of a bucket.
 type ChangePage struct {
 	Changes []Change `json:"changes"`
+	// StartCursor is set only in the page of a call without a cursor, and repeats it. Save it before processing the page:
+	// another call without a cursor would miss the deletes of the processed slides.
+	StartCursor string `json:"start_cursor,omitempty"`
 	// Cursor continues after Changes. Save it once they are processed.
 	Cursor string `json:"cursor"`
 	// HasMore is false if the page has reached the end of the feed.
@@ -133,15 +136,19 @@ func (c *Client) ReadChanges(ctx context.Context, bucket string, options ChangeO
 		PartitionIndex: options.PartitionIndex, PartitionCount: options.PartitionCount,
 	}}
 	var changes protocol.Changes
+	startCursor := ""
 	for startedAt := c.scheduler.Now(); ; {
 		getRemainingWait := func() time.Duration { return options.Wait - (c.scheduler.Now() - startedAt) }
 		if request.From, request.IsPositionOnly, request.Wait = cursor.Position, cursor.Listing != nil, 0; len(changes) == 0 {
 			request.Wait = min(max(getRemainingWait(), 0), protocol.MaxChangeWait)
 		}
 		response, err := c.readChangeLog(ctx, request)
+		if options.Cursor == "" && cursor.Position == nil {
+			startCursor = (&changeCursor{Position: &response.Next, Listing: cursor.Listing}).encode()
+		}
 		if err == nil && request.IsSmallPage && (request.IsPositionOnly || response.HasMore) {
 			cursor.Position, response.HasMore = &response.Next, true
-			return newChangePage(response.Changes, &cursor, &response), nil
+			return newChangePage(response.Changes, startCursor, &cursor, &response), nil
 		} else if err == nil && request.IsPositionOnly {
 			request.Filter.Scope, response.HasMore = response.Scope, true
 			response.Changes, cursor.Listing, err = c.listSlides(ctx, request.Filter, *cursor.Listing)
@@ -152,21 +159,21 @@ func (c *Client) ReadChanges(ctx context.Context, bucket string, options ChangeO
 		cursor.Position, changes = &response.Next, append(changes, response.Changes...)
 		if options.IsPresentOnly {
 			response.HasMore = cursor.Listing != nil
-			return newChangePage(changes, &cursor, &response), nil
+			return newChangePage(changes, startCursor, &cursor, &response), nil
 		}
 		// The last page of the present slides continues with the log, which alone tells whether the feed has more.
 		if hasEndedListing := request.IsPositionOnly && cursor.Listing == nil; !hasEndedListing && (len(changes) > 0 || getRemainingWait() <= 0) {
-			return newChangePage(changes, &cursor, &response), nil
+			return newChangePage(changes, startCursor, &cursor, &response), nil
 		}
 	}
 }
 
-func newChangePage(changes protocol.Changes, cursor *changeCursor, last *protocol.ReadChangesResponse) ChangePage {
+func newChangePage(changes protocol.Changes, startCursor string, cursor *changeCursor, last *protocol.ReadChangesResponse) ChangePage {
 	events := [...]Event{
 		protocol.EventChanged: EventChanged, protocol.EventCompleted: EventCompleted,
 		protocol.EventDeleted: EventDeleted, protocol.EventPurged: EventChanged,
 	}
-	page := ChangePage{Changes: make([]Change, len(changes)), Cursor: cursor.encode(), HasMore: last.HasMore}
+	page := ChangePage{Changes: make([]Change, len(changes)), StartCursor: startCursor, Cursor: cursor.encode(), HasMore: last.HasMore}
 	for index, change := range changes {
 		page.Changes[index] = Change{
 			Slide: change.Slide, Event: events[change.Event], Time: time.UnixMilli(change.Time).UTC(),
@@ -203,7 +210,8 @@ func (c *Client) readChangeLog(ctx context.Context, request protocol.ReadChanges
 // FollowChanges yields the pages of the change feed from options.Cursor on, and waits for further ones. It retries for
 // as long as the cluster is unavailable. It ends after yielding any other error, such as that of ctx. An idle feed yields
 // an empty page after each options.Wait, by default 30 seconds. Save its cursor too, so that it does not become too old.
-// The first page does not wait, so that a reader without a cursor gets one at once.
+// The first page does not wait, so that a reader without a cursor gets one at once. For that reader it is empty, and has
+// the StartCursor of the next.
 func (c *Client) FollowChanges(ctx context.Context, bucket string, options ChangeOptions) iter.Seq2[ChangePage, error] {
 	const defaultWait, retryDelay = 30 * time.Second, 500 * time.Millisecond
 	if options.Wait == 0 {
@@ -216,6 +224,9 @@ func (c *Client) FollowChanges(ctx context.Context, bucket string, options Chang
 			if errors.Is(err, ErrRefused) && ctx.Err() == nil {
 				c.sleep(ctx, retryDelay)
 				continue
+			}
+			if page.StartCursor != "" && len(page.Changes) > 0 && !yield(ChangePage{Cursor: page.StartCursor, HasMore: true}, nil) {
+				return
 			}
 			if !yield(page, err) || err != nil || options.IsPresentOnly && !page.HasMore {
 				return

@@ -22,10 +22,10 @@ type changesCommand struct {
 	connectionFlags
 	Bucket      string         `required:"" help:"Name of the bucket."`
 	Prefix      string         `help:"Only the changes of the keys that start with this."`
-	Events      []client.Event `name:"event" enum:"changed,completed,deleted" placeholder:"EVENT" help:"Only these events: ${enum}."`
+	Events      []client.Event `name:"event" enum:"changed,completed,deleted" placeholder:"EVENT" help:"Only these events: ${enum}. The deleted ones include those that a purge has erased."`
 	IsFollowing bool           `name:"follow" help:"Keep running, and print each change as it arrives."`
 	IsFromNow   bool           `name:"from-now" help:"Skip the present slides, unless --cursor-file has a cursor."`
-	CursorFile  string         `type:"path" placeholder:"FILE" help:"Continue from the cursor in FILE, if that exists, and save the cursor there after printing."`
+	CursorFile  string         `type:"path" placeholder:"FILE" help:"Continue from the cursor in FILE, if that exists, and save the cursor there once the output is written, or read from its pipe."`
 	IsJSON      bool           `name:"json" help:"Print one JSON object on each line."`
 }
 
@@ -68,7 +68,7 @@ func (c *changesCommand) loadCursor() (string, error) {
 func (c *changesCommand) followChanges(ctx context.Context, connection *client.Client, options client.ChangeOptions) error {
 	for page, err := range connection.FollowChanges(ctx, c.Bucket, options) {
 		if err == nil {
-			err = c.printPage(page)
+			err = c.printPage(ctx, page)
 		}
 		if err != nil && ctx.Err() == nil {
 			return err
@@ -86,7 +86,7 @@ func (c *changesCommand) printUntilEnd(ctx context.Context, connection *client.C
 		if err != nil {
 			return err
 		}
-		if err := c.printPage(page); err != nil {
+		if err := c.printPage(ctx, page); err != nil {
 			return err
 		}
 		switch options.Cursor = page.Cursor; {
@@ -103,14 +103,21 @@ func (c *changesCommand) printUntilEnd(ctx context.Context, connection *client.C
 }
 
 // printPage saves the cursor last, so that a crash repeats changes and loses none.
-func (c *changesCommand) printPage(page client.ChangePage) error {
+func (c *changesCommand) printPage(ctx context.Context, page client.ChangePage) error {
+	if err := c.saveCursor(page.StartCursor); err != nil {
+		return err
+	}
 	output := bufio.NewWriter(os.Stdout)
 	for _, change := range page.Changes {
-		if len(c.Events) > 0 && !slices.Contains(c.Events, change.Event) {
+		isSelected, event := len(c.Events) == 0 || slices.Contains(c.Events, change.Event), string(change.Event)
+		if change.IsPurge {
+			isSelected, event = isSelected || slices.Contains(c.Events, client.EventDeleted), "purged"
+		}
+		if !isSelected {
 			continue
 		}
 		if !c.IsJSON {
-			fmt.Fprintf(output, "%s  %-9s  %s\n", change.Time.Format(auditTimeLayout), change.Event, formatText(change.Slide))
+			fmt.Fprintf(output, "%s  %-9s  %s\n", change.Time.Format(auditTimeLayout), event, formatText(change.Slide))
 		} else if err := printJSON(output, "", change); err != nil {
 			return err
 		}
@@ -118,5 +125,15 @@ func (c *changesCommand) printPage(page client.ChangePage) error {
 	if err := output.Flush(); err != nil || c.CursorFile == "" {
 		return err
 	}
-	return durable.WriteFile(c.CursorFile, []byte(page.Cursor+"\n"), 0o600)
+	if err := waitUntilPipeIsRead(ctx, os.Stdout); err != nil {
+		return err
+	}
+	return c.saveCursor(page.Cursor)
+}
+
+func (c *changesCommand) saveCursor(cursor string) error {
+	if c.CursorFile == "" || cursor == "" {
+		return nil
+	}
+	return durable.WriteFile(c.CursorFile, []byte(cursor+"\n"), 0o600)
 }

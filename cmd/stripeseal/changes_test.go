@@ -46,6 +46,26 @@ func TestChangesContinueFromACursorFile(t *testing.T) {
 	requireNoError(t, errors.Join(err, follower.Process.Signal(os.Interrupt), follower.Wait()))
 	requireSubstring(t, line, "deleted    s_files/\n")
 
+	requireNoError(t, writer.putObject("erased/t_files/0/0", "tile"))
+	requireSuccess(t, command...)
+	requireSuccess(t, "delete", "--dir", directory, "--bucket", "slides", "--prefix", "erased/t_files/")
+	requireSuccess(t, "purge", "--dir", directory, "--bucket", "slides", "--prefix", "erased/t_files/")
+	requireSubstring(t, requireSuccess(t, append(command, "--event", "deleted")...), "purged     erased/\n")
+
+	// The reader of a first page ends after one byte. Its successor gets that page again, and a delete of its slides.
+	requireNoError(t, errors.Join(writer.putObject("gone/0", "tile"), os.Remove(cursorFile)))
+	interrupted := exec.CommandContext(ctx, clustertest.GetExecutable(t), command...)
+	lines, err = interrupted.StdoutPipe()
+	requireNoError(t, errors.Join(err, interrupted.Start()))
+	_, err = lines.Read(make([]byte, 1))
+	if requireNoError(t, errors.Join(err, lines.Close())); interrupted.Wait() == nil {
+		t.Error("the command has succeeded although its output was not read")
+	}
+	requireSuccess(t, "delete", "--dir", directory, "--bucket", "slides", "--prefix", "gone/")
+	output = requireSuccess(t, command...)
+	requireSubstring(t, output, `changed    "a b\x1b/"`)
+	requireSubstring(t, output, "deleted    gone/\n")
+
 	requireNoError(t, os.WriteFile(cursorFile, []byte("damaged"), 0o600))
 	requireFailure(t, `cursor "damaged" is not one that the change feed has returned`, command...)
 }

@@ -1,4 +1,6 @@
+import json
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -8,6 +10,7 @@ import zarr
 from conftest import Cluster, generate_slide
 
 from stripeseal import Change, Client, CursorExpiredError, IncompleteSlideError, RequestError, StorageIndex
+from stripeseal._slides import list_key_slides
 from stripeseal.zarr import StripesealStore
 
 TIMEOUT = 120
@@ -132,6 +135,54 @@ def test_zarr_store_requires_every_slide_inside_it(client: Client) -> None:
     for slide in ("a.zarr", "a.zarr/labels", "a.zarr/labels/cells"):
         with pytest.raises(IncompleteSlideError, match=f"'{slide}/'"):
             StripesealStore(client, "a.zarr", require_complete=True)
-        client.complete_slide(slide)
+        client.put(slide + "/_SUCCESS", b"")
     complete = zarr.open_group(StripesealStore(client, "a.zarr", read_only=True, require_complete=True), mode="r")
     assert sorted(complete.keys()) == ["0", "labels"]
+
+
+def test_slides_of_a_key_are_those_of_the_go_tools() -> None:
+    vectors = json.loads((Path(__file__).parents[2] / "internal/base/tile/testdata/slides.json").read_text())
+    assert vectors and {key: list_key_slides(key) for key in vectors} == vectors
+
+
+def test_job_that_ends_in_its_first_page_learns_of_a_delete(client: Client, tmp_path: Path) -> None:
+    client.upload({"a/0": b"0", "b/0": b"0"})
+    assert next(client.follow_changes(cursor_file=tmp_path / "cursor")).slide == "a/"
+    client.delete_batch(["a/0"])
+    assert (tmp_path / "cursor").exists()
+    read_until(client.follow_changes(cursor_file=tmp_path / "cursor", idle_timeout=TIMEOUT), "a/", "deleted")
+
+
+@pytest.mark.parametrize("prefix", ["study/", "study/a", "study/a.dzi", "study/a_files/"])
+def test_changed_descriptor_makes_its_slide_incomplete(client: Client, prefix: str) -> None:
+    client.upload({"study/a.dzi": b"0", "study/a_files/0/0": b"0"}, complete="study/a_files")
+    assert list(client.scan(prefix, require_complete=True))
+    tiles = client.scan(prefix, require_complete=True)
+    next(tiles)
+    client.put("study/a.dzi", b"1")
+    with pytest.raises(IncompleteSlideError, match="changed during the read"):
+        list(tiles)
+    time.sleep(1.5)  # The next put is then dated after the marker by any node.
+    client.put("study/a.dzi", b"2")
+    with pytest.raises(IncompleteSlideError, match="was put after"):
+        list(client.scan(prefix, require_complete=True))
+
+
+@pytest.mark.parametrize("slide", ["a.zarr/", "image/"])
+def test_completion_of_a_zarr_image_includes_its_named_levels(client: Client, slide: str) -> None:
+    group = zarr.open_group(StripesealStore(client, slide))
+    for name in ("s0", "labels/cells"):
+        group.create_array(name, data=np.arange(64), chunks=(8,))
+    client.complete_slide(slide)
+    with client.require_complete(slide):
+        assert set(get_events(client).values()) == {"completed"}
+
+
+def test_zarr_image_without_one_of_its_levels_is_incomplete(client: Client) -> None:
+    attributes = {"multiscales": [{"datasets": [{"path": "s0"}, {"path": "s1"}]}]}
+    tiles = {"a.zarr/.zattrs": json.dumps(attributes).encode(), "a.zarr/s0/0": b"0", "a.zarr/s1/0": b"0"}
+    client.upload(tiles, complete="a.zarr")
+    assert len(list(client.scan("a.zarr/", require_complete=True))) == len(tiles)
+    client.delete_batch(client.list_keys("a.zarr/s1/"))
+    with pytest.raises(IncompleteSlideError, match="level 's1'"):
+        list(client.scan("a.zarr/", require_complete=True))

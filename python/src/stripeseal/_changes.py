@@ -8,7 +8,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 from stripeseal._transport import Request, Transport, parse_json
 
@@ -41,16 +41,24 @@ def _convert_change(fields: Mapping[str, Any]) -> Change:
     return Change(fields["slide"], fields["event"], changed_at, ranges, fields.get("purged", False))
 
 
-def _read_page(transport: Transport, bucket: str, query: Mapping[str, str]) -> tuple[list[Change], str, bool]:
-    """Return the changes, the next cursor, and whether the feed has more."""
+class _Page(NamedTuple):
+    changes: list[Change]
+    # This cursor repeats the page.
+    start_cursor: str
+    next_cursor: str
+    has_more: bool
+
+
+def _read_page(transport: Transport, bucket: str, query: Mapping[str, str]) -> _Page:
     page = transport.send_request(Request("GET", f"/{bucket}", {"changes": "", **query}), parse_json)
-    return [_convert_change(fields) for fields in page["changes"]], page["cursor"], page["has_more"]
+    changes = [_convert_change(fields) for fields in page["changes"]]
+    return _Page(changes, page.get("start_cursor", query.get("cursor", "")), page["cursor"], page["has_more"])
 
 
 def list_slides(transport: Transport, bucket: str, prefix: str) -> Iterator[Change]:
     query, has_more = {"prefix": prefix, "present": ""}, True
     while has_more:
-        changes, query["cursor"], has_more = _read_page(transport, bucket, query)
+        changes, _, query["cursor"], has_more = _read_page(transport, bucket, query)
         yield from changes
 
 
@@ -108,8 +116,7 @@ class ChangeFeed(Iterator[Change]):
     def _fetch_page(self, wait: float) -> None:
         is_unresolved = self._next_cursor == "now"
         query = {**self._query, "cursor": self._next_cursor, "wait": f"{wait:.3f}"}
-        changes, next_cursor, self._has_more = _read_page(self._transport, self._bucket, query)
-        self._page_cursor, self._next_cursor = self._next_cursor, next_cursor
+        changes, self._page_cursor, self._next_cursor, self._has_more = _read_page(self._transport, self._bucket, query)
         # A saved "now" would skip the changes until the restart. These ones are concurrent with the call.
         self._pending = deque([] if is_unresolved else changes)
 

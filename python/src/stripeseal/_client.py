@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
-from itertools import islice
+from itertools import groupby, islice
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import unquote
@@ -13,11 +13,13 @@ from stripeseal._archive import Tile
 from stripeseal._bucket import create_bucket
 from stripeseal._cancellation import Cancellation
 from stripeseal._changes import Change, ChangeFeed, list_slides
-from stripeseal._completion import MARKER, CompletionCheck, convert_slide, is_marker
+from stripeseal._completion import CompletionCheck, is_denied
 from stripeseal._concurrency import map_ordered
-from stripeseal._errors import IncompleteSlideError
+from stripeseal._errors import IncompleteSlideError, RequestError
+from stripeseal._listing import list_pages
 from stripeseal._read import read_range, read_size, read_tiles, verify_content
-from stripeseal._transport import Request, Transport, normalize_endpoint, parse_json, parse_xml
+from stripeseal._slides import MARKER, convert_slide, is_marker, is_zarr, list_key_slides
+from stripeseal._transport import Request, Transport, normalize_endpoint, parse_json
 from stripeseal._write import Mutation, send_single_write, send_writes
 from stripeseal._write_requests import get_tile_path, plan_deletes, plan_put, plan_upload
 
@@ -185,15 +187,9 @@ class Client:
 
     def list_keys(self, prefix: str = "", *, delimiter: str = "") -> Iterator[str]:
         """Yield keys in byte order. Those with `delimiter` after `prefix` are folded into their common prefix."""
-        query = {"list-type": "2", "encoding-type": "url", "prefix": prefix, "delimiter": delimiter}
-        while True:
-            page = self._transport.send_request(Request("GET", f"/{self.bucket}", query), parse_xml)
+        for page in list_pages(self._transport, self.bucket, prefix, delimiter):
             elements = page.findall("{*}Contents/{*}Key") + page.findall("{*}CommonPrefixes/{*}Prefix")
             yield from sorted(unquote(element.text or "") for element in elements)
-            token = page.findtext("{*}NextContinuationToken")
-            if not token:
-                return
-            query["continuation-token"] = token
 
     def put(self, key: str, data: bytes, *, headers: Mapping[str, str] | None = None, if_absent: bool = False) -> None:
         """Store one tile with `headers` as its attributes. With `if_absent`, an existing tile is kept."""
@@ -213,8 +209,11 @@ class Client:
         return send_writes(self._transport, plan_upload(self.bucket, mutations), self.concurrency, cancellation)
 
     def complete_slide(self, slide: str) -> None:
-        """Put the marker of the directory `slide`, such as "S_files/". All of its other writes must have returned."""
-        self.put(convert_slide(slide) + MARKER, b"")
+        """Put the marker of the directory `slide`, such as "S_files/". All of its other writes must have returned.
+
+        The named directories of a Zarr image, such as "S.zarr/s0/", get their markers first. That needs the verb list.
+        """
+        self._put_markers({convert_slide(slide): b""})
 
     def list_slides(self, prefix: str = "") -> Iterator[Change]:
         """Yield each slide that has a key under `prefix` once, with the event "completed" or "changed"."""
@@ -259,25 +258,50 @@ class Client:
         send_writes(self._transport, plan_deletes(self.bucket, mutations), self.concurrency, cancellation)
 
     def _upload_slide(self, tiles: Iterable[tuple[str, bytes]], directory: str) -> int:
-        marker, has_tile = b"", False
+        markers, has_tile = {directory: b""}, False
 
         def iterate_tiles() -> Iterator[tuple[str, bytes]]:
-            nonlocal marker, has_tile
+            nonlocal has_tile
             for key, data in tiles:
-                if key == directory + MARKER:
-                    marker = _copy_content(key, data)
-                else:
-                    has_tile = has_tile or key.startswith(directory)
-                    yield key, data
+                if is_marker(key) and key.startswith(directory):
+                    markers[key.removesuffix(MARKER)] = _copy_content(key, data)
+                    continue
+                has_tile = has_tile or key.startswith(directory)
+                if is_zarr(directory) and directory in (slides := list_key_slides(key)):
+                    markers.setdefault(slides[0], b"")
+                yield key, data
 
         tile_count = self.upload(iterate_tiles())
         if not has_tile:
             raise ValueError(f"complete is {directory!r}, but none of the {tile_count} stored keys starts with that")
-        self.put(directory + MARKER, marker)
+        self._put_markers(markers)
         return tile_count
 
+    def _put_markers(self, markers: dict[str, bytes]) -> None:
+        """Put the marker of each directory, and of the incomplete ones in a Zarr image, the outermost one last."""
+        outermost = min(markers)
+        inner = dict.fromkeys(self._list_incomplete_levels(outermost), b"") | markers
+        del inner[outermost]
+        by_depth = sorted(inner, key=lambda name: -name.count("/"))
+        for _, names in groupby(by_depth, key=lambda name: name.count("/")):
+            self.upload({name + MARKER: inner[name] for name in names})
+        self.put(outermost + MARKER, markers[outermost])
+
+    def _list_incomplete_levels(self, directory: str) -> list[str]:
+        """Return the incomplete slides inside directory, if that is a Zarr image and the credential may list it."""
+        try:
+            is_image = is_zarr(directory) or any(
+                key in self.list_keys(key) for key in (directory + "zarr.json", directory + ".zgroup")
+            )
+            changes = list(self.list_slides(directory)) if is_image else []
+        except RequestError as error:
+            if is_denied(error) or "needs feature level" in str(error):
+                return []
+            raise
+        return [change.slide for change in changes if change.event != "completed" and change.slide > directory]
+
     def _start_completion_check(self, prefix: str) -> CompletionCheck:
-        return CompletionCheck(partial(self.list_slides, prefix))
+        return CompletionCheck(self._transport, self.bucket, prefix)
 
     def _scan_complete_slides(self, prefix: str) -> Iterator[Tile]:
         check, is_empty = self._start_completion_check(prefix), True

@@ -1,50 +1,72 @@
 """Checks that the slides of a read are complete."""
 
-from collections.abc import Callable, Iterable, Iterator
+import json
+from collections.abc import Iterable
+from datetime import datetime, timedelta
+from typing import Any
+from urllib.parse import unquote
 
-from stripeseal._changes import Change
-from stripeseal._errors import IncompleteSlideError
+from stripeseal._changes import Change, list_slides
+from stripeseal._errors import IncompleteSlideError, RequestError
+from stripeseal._listing import list_pages
+from stripeseal._read import read_tiles
+from stripeseal._slides import DEEP_ZOOM_EXTENSION, DEEP_ZOOM_SUFFIX, MARKER, get_slide, is_zarr, iterate_directories
+from stripeseal._transport import Transport
 
-MARKER = "_SUCCESS"
-
-
-def convert_slide(slide: str) -> str:
-    """Return the directory of a slide, with its final slash."""
-    if not slide.rstrip("/"):
-        raise ValueError(f"slide is {slide!r}, expected a directory")
-    return slide.rstrip("/") + "/"
-
-
-def is_marker(key: str) -> bool:
-    return key.endswith("/" + MARKER)
+# A descriptor and its marker are dated by different nodes, whose cluster times differ by less than this.
+_CLOCK_TOLERANCE = timedelta(milliseconds=250)
 
 
-def _iterate_directories(key: str) -> Iterator[str]:
-    """Yield the directories of key, innermost first. A directory is in itself."""
-    end = len(key)
-    while (end := key.rfind("/", 0, end)) >= 0:
-        yield key[: end + 1]
-    yield ""
+def is_denied(error: RequestError) -> bool:
+    return str(error).startswith("403 AccessDenied")
+
+
+def _get_descriptor_key(slide: str) -> str:
+    return slide.removesuffix(DEEP_ZOOM_SUFFIX) + DEEP_ZOOM_EXTENSION
+
+
+def _list_levels(content: bytes) -> list[str]:
+    """Return the paths of the levels in the zarr.json or the .zattrs of an OME-Zarr image."""
+    try:
+        document: Any = json.loads(content)
+        attributes = document.get("attributes", document)
+        images = attributes.get("ome", attributes)["multiscales"]
+        return [dataset["path"].strip("/") for image in images for dataset in image["datasets"]]
+    except (ValueError, KeyError, TypeError, AttributeError):
+        return []
 
 
 class CompletionCheck:
-    """The states of the slides under a prefix at the start of a read."""
+    """The states of the slides under a prefix at the start of a read.
 
-    def __init__(self, list_slides: Callable[[], Iterable[Change]]) -> None:
-        self._list_slides = list_slides
+    The cluster counts S.dzi in its own directory, and each named level of a Zarr image as a slide of its own.
+    So the completion of S_files/ or S.zarr/ alone says nothing about those.
+    """
+
+    def __init__(self, transport: Transport, bucket: str, prefix: str) -> None:
+        self._transport, self._bucket, self._prefix = transport, bucket, prefix
         self._slides = self._read_states()
+        self._descriptors = self._read_descriptors(self._slides)
         self._required_slides: set[str] = set()
 
     def require_key(self, key: str) -> None:
         """Raise unless the slide of key was complete. A Deep Zoom descriptor counts as a part of its slide."""
-        tile_directory = key.removesuffix(".dzi") + "_files/"
-        slide = tile_directory if key.endswith(".dzi") and tile_directory in self._slides else self._find_slide(key)
+        is_described = key.endswith(DEEP_ZOOM_EXTENSION) and get_slide(key) in self._slides
+        slide = get_slide(key) if is_described else self._find_slide(key)
         if slide is None:
             raise IncompleteSlideError(f"no complete slide has {key!r}")
+        if slide in self._required_slides:
+            return
         if self._slides[slide].event != "completed":
             raise IncompleteSlideError(
                 f"slide {slide!r} of {key!r} is not complete: its last change is not a put of {slide + MARKER!r}"
             )
+        if slide in self._descriptors and self._descriptors[slide][1] > self._slides[slide].time + _CLOCK_TOLERANCE:
+            raise IncompleteSlideError(
+                f"slide {slide!r} is not complete: {_get_descriptor_key(slide)!r} was put after {slide + MARKER!r}"
+            )
+        if is_zarr(slide) and slide.startswith(self._prefix):
+            self._require_levels(slide)
         self._required_slides.add(slide)
 
     def require_directory(self, directory: str) -> None:
@@ -54,13 +76,52 @@ class CompletionCheck:
 
     def require_no_change(self) -> None:
         """Raise if a required slide has changed since the start, or has got another slide inside it."""
-        current = self._read_states()
+        current, descriptors = self._read_states(), self._read_descriptors(self._required_slides)
         for name in sorted(current.keys() | self._slides.keys()):
-            if current.get(name) != self._slides.get(name) and self._find_slide(name) in self._required_slides:
+            is_changed = current.get(name) != self._slides.get(name)
+            if (is_changed and self._find_slide(name) in self._required_slides) or (
+                name in self._required_slides and descriptors.get(name) != self._descriptors.get(name)
+            ):
                 raise IncompleteSlideError(f"slide {name!r} has changed during the read")
 
+    def _require_levels(self, slide: str) -> None:
+        try:
+            documents = read_tiles(self._transport, self._bucket, [slide + "zarr.json", slide + ".zattrs"], True)
+        except RequestError as error:
+            if is_denied(error):
+                return
+            raise
+        for level in (level for document in documents for level in _list_levels(document.data)):
+            if get_slide(f"{slide}{level}/zarr.json") not in self._slides:
+                raise IncompleteSlideError(f"slide {slide!r} is not complete: it has no tile of its level {level!r}")
+
     def _read_states(self) -> dict[str, Change]:
-        return {change.slide: change for change in self._list_slides()}
+        prefixes = [self._prefix]
+        name, dot, extension = self._prefix.rpartition(".")
+        if dot and DEEP_ZOOM_EXTENSION.startswith(dot + extension):
+            prefixes.append(name + DEEP_ZOOM_SUFFIX)
+        changes = (change for prefix in prefixes for change in list_slides(self._transport, self._bucket, prefix))
+        return {change.slide: change for change in changes}
+
+    def _read_descriptors(self, slides: Iterable[str]) -> dict[str, tuple[str, datetime]]:
+        """Return the ETag and the modification time of the descriptor of each slide that has one."""
+        keys = {_get_descriptor_key(slide): slide for slide in slides if slide.endswith(DEEP_ZOOM_SUFFIX)}
+        # One listing has all descriptors of a directory.
+        prefixes = {
+            max(next(iterate_directories(key)), self._prefix) if key.startswith(self._prefix) else key for key in keys
+        }
+        descriptors = {}
+        for prefix in prefixes:
+            try:
+                pages = list_pages(self._transport, self._bucket, prefix, "/")
+                for entry in (entry for page in pages for entry in page.findall("{*}Contents")):
+                    if slide := keys.get(unquote(entry.findtext("{*}Key", ""))):
+                        modified_at = datetime.fromisoformat(entry.findtext("{*}LastModified", ""))
+                        descriptors[slide] = (entry.findtext("{*}ETag", ""), modified_at)
+            except RequestError as error:
+                if not is_denied(error):  # The scope of a credential can be S_files/ alone.
+                    raise
+        return descriptors
 
     def _find_slide(self, key: str) -> str | None:
-        return next((directory for directory in _iterate_directories(key) if directory in self._slides), None)
+        return next((directory for directory in iterate_directories(key) if directory in self._slides), None)

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Self
 
 from stripeseal._client import Client, split_run
-from stripeseal._completion import is_marker
+from stripeseal._slides import is_marker
 from stripeseal._concurrency import map_ordered
 
 # Version 1 lacks the column range_sizes.

@@ -15,7 +15,7 @@ from zarr.core.buffer import Buffer, BufferPrototype
 from stripeseal._batcher import Batcher
 from stripeseal._cancellation import Cancellation
 from stripeseal._client import Client
-from stripeseal._completion import convert_slide, is_marker
+from stripeseal._slides import convert_slide, is_marker
 from stripeseal._concurrency import map_ordered
 from stripeseal._errors import NotFoundError, RequestError, UnavailableError
 from stripeseal._read import read_range
