@@ -109,6 +109,9 @@ func newPartsError(cause error) error {
 // readWithRecord sets the state of target. A part has no LastChange until a completion without one gives it a record.
 func (s *SpanningSlides) readWithRecord(slide tile.RoutingKey, target *partState) (err error) {
 	target.SlideState, err = s.slides.fetchPart(target.shard, slide, target.keys)
+	if target.IsUnknown && s.slides.term.Maps.GetMap().HasLevel(clustermap.Level4) {
+		return newCountingError(target.shard)
+	}
 	if err != nil || target.IsUnknown || tileindex.ReadPosition(wire.NewReader(target.LastChange)) != (tileindex.Position{}) {
 		return err
 	}

@@ -130,6 +130,10 @@ func (s Slides) listParts(clusterMap *clustermap.Map, keys tile.Range) (parts []
 	return parts
 }
 
+func newCountingError(shard clustermap.ShardID) error {
+	return protocol.NewError(protocol.StatusUnavailable, "shard %d is still counting its slides", shard)
+}
+
 // describeSlide sums up the parts of slide in keys. It stops once the event is known, so a leader that has tiles of a
 // flat directory asks no other.
 func (s Slides) describeSlide(slide tile.RoutingKey, keys tile.Range) (whole SlideState, err error) {
@@ -141,7 +145,7 @@ func (s Slides) describeSlide(slide tile.RoutingKey, keys tile.Range) (whole Sli
 			if err != nil {
 				return err
 			} else if found.IsUnknown {
-				return protocol.NewError(protocol.StatusUnavailable, "shard %d is still counting its slides", parts[index].shard)
+				return newCountingError(parts[index].shard)
 			}
 			whole.HasTiles, whole.IsComplete = whole.HasTiles || found.HasTiles, whole.IsComplete && found.IsComplete
 			whole.HasNestedSlides, whole.ChangedAt = whole.HasNestedSlides || found.HasNestedSlides, max(whole.ChangedAt, found.ChangedAt)

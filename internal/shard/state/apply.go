@@ -154,6 +154,7 @@ func (c *applyContext) applyEntry(entry replication.Entry, decoded Command) []Wr
 	}
 	results := make([]WriteResult, len(decoded.Operations))
 	c.hasLevel3, c.hasLevel4, c.checkpoints.entryIndex = decoded.HasLevel3(), decoded.HasLevel4(), entry.Index
+	c.update.HasLevel4 = c.hasLevel4
 	for index, applied := range decoded.Operations {
 		c.operationPosition = tileindex.Position{
 			Depth: c.rangeState.Load().Depth, Term: decoded.Position.Term, Index: entry.Index, Operation: index,

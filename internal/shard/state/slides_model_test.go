@@ -25,6 +25,8 @@ type slideModel struct {
 	slides  map[tile.RoutingKey]*modelSlide
 	// written is the keys that writes have named since it was last emptied.
 	written []tile.RoutingKey
+	// finalVersion is that of the commands after the finalization.
+	finalVersion byte
 }
 
 type modelSlide struct {
@@ -99,9 +101,9 @@ func (m *slideModel) runStep() {
 		m.writeRandomly()
 	case draw < 61:
 		m.split()
-	case m.shard.version != level3CommandVersion:
+	case m.shard.version < level3CommandVersion:
 		if draw < 63 {
-			m.shard.version = level3CommandVersion
+			m.shard.version = m.finalVersion
 		}
 	case draw < 65:
 		m.shard.purgeNames("")
@@ -228,13 +230,13 @@ func (m *slideModel) compareWithOtherReplica() {
 
 // TestSlideRecordsMatchAModel runs random writes through a finalization, migrations, purges and splits.
 func TestSlideRecordsMatchAModel(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(120) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
 			m := &slideModel{
 				shard: newSlideShard(t, 1, framedCommandVersion+byte(seed%2)), random: rand.New(rand.NewPCG(seed, 0)),
 				exists: map[tile.RoutingKey]bool{}, changes: map[tile.RoutingKey]tileindex.Position{},
-				slides: map[tile.RoutingKey]*modelSlide{},
+				slides: map[tile.RoutingKey]*modelSlide{}, finalVersion: level3CommandVersion + byte(seed/60),
 			}
 			for range 300 {
 				m.runStep()

@@ -237,6 +237,33 @@ func TestSlidesAreUnknownUntilTheMigrationEnds(t *testing.T) {
 	}
 }
 
+func TestMigrationOfLevel4CompletesOnlyTheMarkersOfThatLevel(t *testing.T) {
+	expected := map[string]bool{"earlier/": false, "later/": true, "later-changed/": false, "numbered/0017/": true, "numbered/0018/": false}
+	for _, migratedCount := range []int{0, 1, 30, 70, 100} {
+		s := newSlideShard(t, 1, framedCommandVersion)
+		for name := range expected {
+			s.putKeys(append(listKeys(name+"%d", 20), name+"z")...)
+		}
+		s.putKeys("earlier/_SUCCESS")
+		s.deleteKeys("earlier/z")
+		s.version = level4CommandVersion
+		s.maintain(tileindex.SlideMaintenance{MigratedCount: migratedCount})
+		s.putKeys("later/_SUCCESS", "later-changed/_SUCCESS", "numbered/0017/_SUCCESS", "numbered/0018/_SUCCESS")
+		s.deleteKeys("later-changed/z", "numbered/0018/z")
+		s.reload()
+		s.finishMigration(7)
+		s.verifyRecords()
+		s.readSlides(func(slides *tileindex.SlideReader) {
+			for name, isComplete := range expected {
+				slide := tile.NewRoutingKey(slideBucket, name)
+				if part := slides.DescribePart(slide, tileindex.GetLocalityRange(slide), true); part.IsComplete != isComplete {
+					t.Errorf("with markers after %d migrated tiles, %s is %+v, expected completion %t", migratedCount, name, part, isComplete)
+				}
+			}
+		})
+	}
+}
+
 func TestRecordCountOfEachLayout(t *testing.T) {
 	const slideCount, slideTileCount, scannerCount = 60, 50, 30
 	for layout, expected := range map[dataset.Layout]int64{

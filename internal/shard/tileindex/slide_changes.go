@@ -14,9 +14,9 @@ type slideEvent struct {
 	record *Record
 	after  TileTotals
 	// stamp is zero for an import, which is not a change.
-	stamp  Stamp
-	isPut  bool
-	action func(*SlideTable)
+	stamp            Stamp
+	isPut, hasLevel4 bool
+	action           func(*SlideTable)
 }
 
 // NoteChange follows a put, a change of attributes or a delete of record.
@@ -24,7 +24,7 @@ func (u *Update) NoteChange(record *Record, stamp Stamp, isPut bool) {
 	if u.events == nil {
 		u.events = make([]slideEvent, 0, len(u.requests))
 	}
-	u.events = append(u.events, slideEvent{record: record, after: record.getTotals(), stamp: stamp, isPut: isPut})
+	u.events = append(u.events, slideEvent{record: record, after: record.getTotals(), stamp: stamp, isPut: isPut, hasLevel4: u.HasLevel4})
 }
 
 func (u *Update) queueAction(action func(*SlideTable)) {
@@ -38,6 +38,12 @@ func (t *SlideTable) applyEvent(event *slideEvent) {
 	}
 	key, before := event.record.Key, event.record.counted
 	event.record.counted = event.after
+	// A migration cannot tell whether a delete has followed a marker. One from feature level 4 gets its record at once.
+	_, completesSlide := GetCompletedSlide(key)
+	if completesSlide = completesSlide && event.isPut && event.hasLevel4; completesSlide && t.header.Phase == SlidesNotStarted {
+		t.header.Phase = SlidesMigrating
+		t.noteUnknownHistory(event.stamp)
+	}
 	if t.header.Phase == SlidesNotStarted || before.TileCount+event.after.TileCount == 0 {
 		return
 	}
@@ -48,7 +54,14 @@ func (t *SlideTable) applyEvent(event *slideEvent) {
 	isDelete := event.after.TileCount == 0
 	history := event.stamp.getHistory(isDelete)
 	if !t.header.isCounted(key) {
+		if completesSlide {
+			slide = t.ensureRecord(locality)
+		}
 		t.replaceTile(cmp.Or(slide, t.ungrouped), key, TileTotals{}, TileTotals{}, history)
+		if event.hasLevel4 && event.stamp != (Stamp{}) {
+			t.finishChange(slide, locality, event, false)
+			t.changeNestedSlides(slide, locality, event)
+		}
 		return
 	}
 	wasComplete := slide != nil && slide.IsComplete()

@@ -24,9 +24,10 @@ type SlideMaintenance struct {
 
 // MaintainSlides applies work, which is at position.
 func (u *Update) MaintainSlides(work *SlideMaintenance, position Position) {
+	infersCompletions := !u.HasLevel4
 	u.queueAction(func(t *SlideTable) {
 		if work.MigratedCount > 0 {
-			t.migrate(Stamp{Position: position, Time: work.Time}, work.MigratedCount)
+			t.migrate(Stamp{Position: position, Time: work.Time}, work.MigratedCount, infersCompletions)
 		}
 		for _, locality := range work.Forgotten {
 			t.forgetSlide(locality)
@@ -58,7 +59,7 @@ func (t *SlideTable) noteUnknownHistory(stamp Stamp) {
 }
 
 // migrate counts the next count tiles.
-func (t *SlideTable) migrate(stamp Stamp, count int) {
+func (t *SlideTable) migrate(stamp Stamp, count int, infersCompletions bool) {
 	if t.header.Phase == SlidesKnown {
 		return
 	}
@@ -72,7 +73,7 @@ func (t *SlideTable) migrate(stamp Stamp, count int) {
 	for _, found := range tiles[:min(count, len(tiles))] {
 		if IsSlideKey(found.key) {
 			t.header.cursor = found.key + "\x00"
-			t.migrateTile(found, stamp)
+			t.migrateTile(found, stamp, infersCompletions)
 		}
 	}
 	if len(tiles) > count {
@@ -82,8 +83,9 @@ func (t *SlideTable) migrate(stamp Stamp, count int) {
 	}
 }
 
-// migrateTile adds a tile whose history is unknown. Its slide is complete if no tile is newer than the marker.
-func (t *SlideTable) migrateTile(found countedTile, stamp Stamp) {
+// migrateTile adds a tile whose history is unknown. With infersCompletions, as at feature level 3, its slide is complete if
+// no tile is newer than the marker, which overlooks deletes.
+func (t *SlideTable) migrateTile(found countedTile, stamp Stamp, infersCompletions bool) {
 	locality, slide, _ := t.locateKey(found.key)
 	wasComplete := slide != nil && slide.IsComplete()
 	t.replaceTile(cmp.Or(slide, t.ungrouped), found.key, TileTotals{}, found.TileTotals, stamp.getHistory(true))
@@ -93,9 +95,9 @@ func (t *SlideTable) migrateTile(found countedTile, stamp Stamp) {
 		}
 	}
 	if isCompletionMarker(found.key, locality) {
-		wasComplete, slide.Completion.Time = true, found.NewestAt
+		wasComplete, slide.Completion.Time = wasComplete || infersCompletions, found.NewestAt
 	}
-	if wasComplete && slide.NewestAt <= slide.Completion.Time {
+	if wasComplete && (!infersCompletions || slide.NewestAt <= slide.Completion.Time) {
 		slide.Completion.Position = stamp.Position
 	} else if wasComplete {
 		slide.Completion = Stamp{}

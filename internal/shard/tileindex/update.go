@@ -14,6 +14,9 @@ import (
 // requests the records, calls Load, changes them, and then calls Write and Commit. Each change but a relocation
 // needs a NoteChange.
 type Update struct {
+	// HasLevel4 is that of the command whose changes are being noted.
+	HasLevel4 bool
+
 	index    Index
 	requests []recordRequest
 	records  []Record
