@@ -18,7 +18,8 @@ type slideEvidence struct {
 	hasTiles, mayHaveTiles bool
 	// completionCall and changeCall are the last calls of an acknowledged put of the marker, and of any other change.
 	completionCall, changeCall time.Duration
-	// markerEnd and writeEnd are when the puts of the marker, and the other writes, can last have had an effect.
+	// markerEnd is the last return of a put of the marker: whatever its outcome, it completes no change that is called later.
+	// writeEnd is when the other writes can last have had an effect.
 	markerEnd, writeEnd time.Duration
 }
 
@@ -37,7 +38,7 @@ func (e *slideEvidence) addKey(writes, changes []*Operation, isMarker bool, page
 			end = never
 		}
 		if isMarker && write.Kind == Put {
-			e.markerEnd, e.completionCall = max(e.markerEnd, end), acknowledgedCalls[1]
+			e.markerEnd, e.completionCall = max(e.markerEnd, write.Return), acknowledgedCalls[1]
 		} else {
 			e.writeEnd = max(e.writeEnd, end)
 		}
