@@ -43,6 +43,9 @@ func TestImportAndTarUploadCompleteSlides(t *testing.T) {
 	if output, err := exec.CommandContext(ctx, clustertest.GetExecutable(t), arguments...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
+	other := t.TempDir()
+	requireNoError(t, os.CopyFS(other, fstest.MapFS{"S_files/0/1_0.jpeg": {}}))
+	requireFailure(t, "has 2 stored tiles, but 1 were imported", "import", "--complete", "--dir", clusterDirectory, other, "slides/import")
 	for prefix, body := range map[string][]byte{"tar": archive.Bytes(), "truncated": archive.Bytes()[:archive.Len()-1024]} {
 		request, _ := http.NewRequestWithContext(ctx, "PUT", cluster.Nodes[0].S3Endpoint+"/slides/"+prefix+"/?complete=true&extract=tar", bytes.NewReader(body))
 		request.Header.Set("X-Amz-Content-Sha256", sigv4.UnsignedPayload)

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"time"
@@ -37,12 +38,12 @@ func (r *request) readChanges() error {
 		return err
 	}
 	options.Scope = r.scope.Prefix
-	access := r.getCredentialAccess()
+	access, startCursor := r.getCredentialAccess(), ""
 	// Short waits let a shutdown and a revocation end the request.
 	for deadline := time.Now().Add(options.Wait); ; {
 		options.Wait = min(max(time.Until(deadline), 0), protocol.MaxChangeWait)
 		page, err := r.server.store.ReadChanges(protocol.WithSmallPage(r.connection.ctx), r.bucket, options)
-		if err == nil && page.HasMore {
+		if startCursor = cmp.Or(startCursor, page.StartCursor); err == nil && page.HasMore {
 			page, err = r.extendChangePage(page, options)
 		}
 		if err == nil {
@@ -52,6 +53,7 @@ func (r *request) readChanges() error {
 			return err
 		}
 		if len(page.Changes) > 0 || options.IsPresentOnly || !time.Now().Before(deadline) || r.server.isShuttingDown.Load() {
+			page.StartCursor = startCursor
 			return r.writeJSON(page)
 		}
 		r.connection.releaseWorkMemory()

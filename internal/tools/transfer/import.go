@@ -50,7 +50,7 @@ type importer struct {
 	duplicates map[string]string
 	markers    *markerQueue[sourceFile]
 	// slides, unless nil, collects the slides to complete, whose markers are then not copied.
-	slides tile.SlideSet
+	slides *importedSlides
 }
 
 // Import copies the regular files below inputDirectory to the directory of destination, whose bucket it creates if
@@ -60,7 +60,7 @@ func Import(ctx context.Context, store Store, inputDirectory string, destination
 	return importDirectory(ctx, store, inputDirectory, destination, observer, nil)
 }
 
-func importDirectory(ctx context.Context, store Store, inputDirectory string, destination Location, observer progress.Observer, slides tile.SlideSet) (progress.Summary, error) {
+func importDirectory(ctx context.Context, store Store, inputDirectory string, destination Location, observer progress.Observer, slides *importedSlides) (progress.Summary, error) {
 	entries, err := os.ReadDir(inputDirectory)
 	if err != nil {
 		return progress.Summary{}, fmt.Errorf("read the directory %q: %w", inputDirectory, errors.Unwrap(err))

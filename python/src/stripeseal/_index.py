@@ -11,8 +11,8 @@ from pathlib import Path
 from typing import Self
 
 from stripeseal._client import Client, split_run
-from stripeseal._slides import is_marker
 from stripeseal._concurrency import map_ordered
+from stripeseal._slides import is_marker
 
 # Version 1 lacks the column range_sizes.
 _FORMAT_VERSION = 2

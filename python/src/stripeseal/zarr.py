@@ -15,10 +15,10 @@ from zarr.core.buffer import Buffer, BufferPrototype
 from stripeseal._batcher import Batcher
 from stripeseal._cancellation import Cancellation
 from stripeseal._client import Client
-from stripeseal._slides import convert_slide, is_marker
 from stripeseal._concurrency import map_ordered
 from stripeseal._errors import NotFoundError, RequestError, UnavailableError
 from stripeseal._read import read_range
+from stripeseal._slides import convert_slide, is_marker
 from stripeseal._ticket import fence_prefix
 from stripeseal._write import Mutation, Write, send_single_write, send_write
 from stripeseal._write_requests import check_key, plan_deletes, plan_put, plan_upload
