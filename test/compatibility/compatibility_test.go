@@ -22,7 +22,7 @@ import (
 	"stripeseal/internal/tools/localcluster"
 )
 
-var newArchive = flag.String("write-archive", "", "write a cluster in the current format to this new file, whose name ends with "+uploadSuffix)
+var newArchive = flag.String("write-archive", "", "write a cluster in the current format to this new file, whose name ends with "+level3Suffix)
 
 const (
 	bucket    = "slides"
@@ -81,6 +81,7 @@ func TestWriteArchive(t *testing.T) {
 	writeSplitSlide(t, cluster, connected)
 	writeLevel2Data(t, cluster, connected)
 	writeOpenUpload(t, connected)
+	writeLevel3Data(t, cluster, connected)
 	require(t, connected.CreateBucket(ctx, bucket))
 	tiles := make([]client.Tile, tileCount)
 	for index := range tiles {
@@ -226,7 +227,11 @@ func TestReleasedFormatsOpen(t *testing.T) {
 			if current := clustertest.WaitForHealth(t, cluster, status.HealthOK, time.Minute); current.SegmentCount == 0 || current.StagedBytes == 0 || current.CapacityBytesWritten["repair"] > 0 {
 				t.Fatalf("cluster has %d segments, %d staged bytes and %d bytes of repair", current.SegmentCount, current.StagedBytes, current.CapacityBytesWritten["repair"])
 			}
-			requireLevel(t, cluster, clustermap.Level2)
+			archivedLevel := clustermap.Level2
+			if strings.HasSuffix(archive, level3Suffix) {
+				archivedLevel = clustermap.Level3
+			}
+			requireLevel(t, cluster, archivedLevel)
 			verifyArchive(t, cluster, archive)
 			verifyUsage(t, cluster)
 			finalizeUpgrade(t, cluster)
