@@ -45,6 +45,8 @@ type Purger struct {
 	requests     map[protocol.RequestID]*purgeProgress
 	// smallSegments is what mergeSmallSegments has yet to merge. Only the running purge uses it.
 	smallSegments []state.SegmentRecord
+	// erasedSegments is those in which the running purge has found a tile to erase. Some are freed before it rewrites any.
+	erasedSegments map[chunkstore.SegmentID]bool
 }
 
 type purgeProgress struct {
@@ -89,7 +91,8 @@ func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRe
 		var pending []clustermap.NodeID
 		var counts protocol.PurgeCounts
 		p.runner.start(task{kind: jobPurge, run: func() (err error) {
-			if err := p.purgeVersions(request); err != nil {
+			p.erasedSegments = map[chunkstore.SegmentID]bool{}
+			if err := p.purgeVersions(request, p.erasedSegments); err != nil {
 				return fmt.Errorf("remove the retained tiles: %w", err)
 			}
 			pending, err = p.runPurge(newPurgeTarget(request.Bucket, request.Prefixes...), &counts, p.redactAuditLog(auditLog, request))
@@ -233,7 +236,7 @@ func (p *Purger) purgeSegments(target purgeTarget, counts *protocol.PurgeCounts)
 			return err
 		}
 		if isEvacuated {
-			evacuated = append(evacuated, candidate.Layout.ID)
+			evacuated, p.erasedSegments[candidate.Layout.ID] = append(evacuated, candidate.Layout.ID), true
 		}
 		if err := p.mergeSmallSegments(false); err != nil {
 			return err
@@ -242,7 +245,7 @@ func (p *Purger) purgeSegments(target purgeTarget, counts *protocol.PurgeCounts)
 	if err := p.mergeSmallSegments(true); err != nil {
 		return err
 	}
-	counts.SegmentCount = len(evacuated)
+	counts.SegmentCount = len(p.erasedSegments)
 	return p.waitForFree(evacuated)
 }
 

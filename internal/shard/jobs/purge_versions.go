@@ -1,12 +1,14 @@
 package jobs
 
 import (
+	"cmp"
 	"iter"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -162,11 +164,19 @@ func (p *Purger) CheckLockedVersions(request *protocol.PurgeRequest, holds *clus
 	return p.visitPurgedVersions(request, func() *clustermap.LegalHolds { return holds }, nil)
 }
 
-// purgeVersions makes the retained tiles of request dead. The sequencer must have the holds of this term.
-func (p *Purger) purgeVersions(request *protocol.PurgeRequest) error {
+// purgeVersions makes the retained tiles of request dead, and adds their segments to counted. The sequencer must have
+// the holds of this term.
+func (p *Purger) purgeVersions(request *protocol.PurgeRequest, counted map[chunkstore.SegmentID]bool) error {
 	limits := purgeLimits{environment: p.environment, request: request, committed: map[string]state.RestoreLimit{}}
 	return p.visitPurgedVersions(request, p.term.Sequencer.GetLegalHolds, func(keys []tile.RoutingKey, removal state.Operation) error {
-		if err := limits.raiseLimits(keys); err != nil {
+		err := p.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
+			for _, key := range keys {
+				if location := tileindex.ReadRecord(index, key).Entry.Location; location.IsSealed() {
+					counted[location.Segment] = true
+				}
+			}
+		})
+		if err := cmp.Or(err, limits.raiseLimits(keys)); err != nil {
 			return err
 		}
 		return p.term.CommitWithRetry(removal, nil)
