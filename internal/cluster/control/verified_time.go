@@ -38,7 +38,9 @@ func (l *leader) confirmTime(request *AdminRequest) error {
 		}
 		changes := current.newDelta()
 		changes.changesSettings = true
-		confirmed = clusterClock.PlanConfirmation(current.VerifiedTime, changes.Version, getTime(), request.IsElapsed)
+		// The epoch directly after the stored one is that of a cold start.
+		epoch := max(changes.Version, current.VerifiedTime.Epoch+2)
+		confirmed = clusterClock.PlanConfirmation(current.VerifiedTime, epoch, getTime(), request.IsElapsed)
 		if current.HasLevel(clustermap.Level3) {
 			changes.VerifiedTime = confirmed
 		} else if len(confirmed.Skips) > 0 {

@@ -154,3 +154,15 @@ func TestNodeWithAFailedDiskIsPendingInAPurge(t *testing.T) {
 		}
 	})
 }
+
+func TestReceiptCountsTheSegmentsOfRetainedTiles(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		h.putSlide(200)
+		h.deleteAll()
+		before := h.GetStatus().SegmentCount
+		result, err := h.sender.client.PurgeName(background, undeleteBucket, h.name)
+		if freedCount := before - h.GetStatus().SegmentCount; err != nil || freedCount == 0 || int64(result.Receipt.SegmentCount) < int64(freedCount) {
+			h.Fatalf("the purge returned %v and counts %d segments, but has freed %d", err, result.Receipt.SegmentCount, freedCount)
+		}
+	})
+}
