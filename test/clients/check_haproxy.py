@@ -93,7 +93,21 @@ def check_affinity(directory: Path) -> None:
         assert ports.count(leader_port) > len(ports) * 2 // 3, f"the ports are {ports}, expected {leader_port}"
 
 
+def check_server_lists() -> None:
+    """The examples have the nodes of the manual, and the options that a machine's failure needs."""
+    hosts = re.findall(r"(10\.0\.0\.\d+):7400", Path("docs/deployment.md").read_text().partition("--nodes ")[2].splitlines()[0])
+    assert hosts, "docs/deployment.md has no --nodes"
+    for name in ("haproxy.cfg", "haproxy-affinity.cfg"):
+        config = Path("deploy", name).read_text()
+        assert re.findall(r"(?m)^  server \S+ (\S+):7401 tcp-ut ", config) == hosts, f"{name} lacks a node or tcp-ut"
+        for option in ("redispatch 1", "srvtcpka"):
+            assert f"  option {option}\n" in config, f"{name} lacks option {option}"
+    targets = Path("deploy/prometheus.yml").read_text()
+    assert all(f'"{host}:7401"' in targets for host in hosts), "prometheus.yml lacks a node"
+
+
 if __name__ == "__main__":
+    check_server_lists()
     create_certificate(Path(sys.argv[1]))
     check_probe(Path(sys.argv[1]))
     check_affinity(Path(sys.argv[1]))
