@@ -31,6 +31,9 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 	if err := n.Agent.AuthorizeWithLease(accessKey, ""); err != nil {
 		return nil, err
 	}
+	if len(request.ProbedShards) > 0 {
+		return &status.NodeReport{CommittingShards: n.Shards.ProbeShards(request.ProbedShards, status.ShardProbeTimeout)}, nil
+	}
 	publicMap, nodesVersion := n.Agent.GetPublicMap()
 	// The list of drives only grows, so it has the index of each of disks.
 	disks, usage := n.GetDiskStatuses(), n.Host.GetJournalUsage()

@@ -35,6 +35,8 @@ type ReportRequest struct {
 	IncludesMap bool `json:"includes_map"`
 	// Stopped is the nodes of a CheckStop.
 	Stopped []clustermap.NodeID `json:"stopped,omitempty"`
+	// ProbedShards makes the response have only CommittingShards. Earlier releases ignore it.
+	ProbedShards []clustermap.ShardID `json:"probed_shards,omitempty"`
 }
 
 // NodeReport is a node's state at the time of the request.
@@ -61,6 +63,8 @@ type NodeReport struct {
 	Groups []control.GroupReport `json:"groups,omitempty"`
 	// FollowedLeaders is replication.Host.ListFollowedLeaders.
 	FollowedLeaders map[clustermap.ShardID]clustermap.NodeID `json:"followed_leaders,omitempty"`
+	// CommittingShards is shard.Service.ProbeShards of the request's ProbedShards. It is nil without a probe.
+	CommittingShards []clustermap.ShardID `json:"committing_shards,omitzero"`
 	// IsStopping means that the node is about to exit.
 	IsStopping bool `json:"is_stopping,omitempty"`
 	// IsLeaseExpired is the inverse of control.Agent.HasCurrentCredentials.
@@ -103,11 +107,15 @@ type collector struct {
 	stopped   []clustermap.NodeID
 	// deadline ends the repeats.
 	deadline time.Duration
+	// keepsReports enables view.addEarlierReports.
+	keepsReports bool
 
 	mutex sync.Mutex
 	// failures has the error of each address that has not answered. It is asked again only if
 	// it failed at once, as a node that is starting does, which may be the next leader.
 	failures map[string]failure
+	// isRetried has the addresses of retryLateLeaders.
+	isRetried map[string]bool
 }
 
 type failure struct {
@@ -123,27 +131,36 @@ func Collect(ctx context.Context, scheduler sched.Scheduler, transport rpc.Trans
 	if source == nil {
 		return c.explainLeaseRefusals(c.describeOutage(addresses))
 	}
+	c.keepsReports = true
 	observed := c.collectView(ctx, source)
+	c.probeDoubtfulShards(ctx, observed)
 	summary := observed.summarize(c.recordCounters(ctx, observed), scheduler.WallTime())
 	c.addUsage(ctx, summary, observed)
 	return c.explainLeaseRefusals(summary)
 }
 
 func newCollector(scheduler sched.Scheduler, transport rpc.Transport) *collector {
-	return &collector{scheduler: scheduler, transport: transport, failures: map[string]failure{}, deadline: scheduler.Now() + settleTimeout}
+	return &collector{scheduler: scheduler, transport: transport, failures: map[string]failure{}, isRetried: map[string]bool{}, deadline: scheduler.Now() + settleTimeout}
 }
 
 // collectView asks the nodes in the map of source, and again while the cluster changes.
 func (c *collector) collectView(ctx context.Context, source *NodeReport) *view {
 	scheduler := c.scheduler
+	var previous *view
 	for lagDeadline := sched.Forever; ; {
 		view := newView(source.Map, source.NodesVersion, c.getReports(ctx, source.Map))
+		if previous != nil && c.keepsReports {
+			view.addEarlierReports(previous)
+		}
 		newest := view.findNewerMap()
 		lagDeadline = min(lagDeadline, scheduler.Now()+lagTimeout)
-		isSettling := view.isSettling() || c.stopped == nil && view.isFinishingSplit() || scheduler.Now() < lagDeadline && view.isOnlyLagging()
-		if (newest == nil && !isSettling) || scheduler.Now() >= c.deadline || ctx.Err() != nil {
+		isLagging := view.hasEarlierReports || view.hasOutdatedReport() || view.isOnlyLagging()
+		isSettling := view.isSettling() || c.stopped == nil && view.isFinishingSplit() || scheduler.Now() < lagDeadline && isLagging
+		isRetrying := previous != nil && scheduler.Now() < c.deadline && c.retryLateLeaders(previous, view)
+		if (newest == nil && !isSettling && !isRetrying) || scheduler.Now() >= c.deadline || ctx.Err() != nil {
 			return view
 		}
+		previous = view
 		if newest == nil {
 			sched.Sleep(scheduler, settleInterval)
 		} else if report := c.getReport(ctx, newest.Address, true); report != nil {
@@ -158,13 +175,22 @@ func (c *collector) getFailure(address string) failure {
 	return c.failures[address]
 }
 
+func (c *collector) getTimeout(address string) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isRetried[address] {
+		return lateReportTimeout
+	}
+	return reportTimeout
+}
+
 // getReport returns nil if the node does not answer.
 func (c *collector) getReport(ctx context.Context, address string, includesMap bool) *NodeReport {
 	if last := c.getFailure(address); last.err != nil && !last.isPrompt {
 		return nil
 	}
-	startedAt := c.scheduler.Now()
-	report, err := rpc.CallJSON[*NodeReport](ctx, c.transport, address, rpc.MethodGetReport, reportTimeout, ReportRequest{IncludesMap: includesMap, Stopped: c.stopped})
+	startedAt, timeout := c.scheduler.Now(), c.getTimeout(address)
+	report, err := rpc.CallJSON[*NodeReport](ctx, c.transport, address, rpc.MethodGetReport, timeout, ReportRequest{IncludesMap: includesMap, Stopped: c.stopped})
 	if err != nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -36,7 +37,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	switch {
 	case v.control == nil:
 		summary.lowerHealth(HealthDegraded, "the control group has no leader")
-	case min(v.control.HealthyVoterCount, v.countReachable(v.control.Voters)) < clustermap.VoterCount:
+	case v.countControlVoters() < clustermap.VoterCount:
 		summary.lowerHealth(HealthDegraded, "the control group has fewer than %d healthy voters", clustermap.VoterCount)
 	}
 	summary.checkPendingShards(v)
@@ -91,15 +92,15 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 
 func (s *Status) addShards(v *view) {
 	var leaderless, leaseExpired, unreported, unreadable, degraded []clustermap.ShardID
-	s.SurvivableFailures = spareVoterCount
+	s.SurvivableFailures = min(spareVoterCount, max(v.countControlVoters()-clustermap.QuorumSize, 0))
 	if v.control != nil {
 		s.countReplicas(v.clusterMap.Control.Nodes, v.control.Voters)
 	}
 	for _, group := range v.clusterMap.Shards {
-		report := v.shards[group.ID]
+		report, isCommitting := v.shards[group.ID], slices.Contains(v.committingShards, group.ID)
 		if report.Report == nil {
 			s.countReplicas(group.Nodes, nil)
-			if v.hasUnresponsiveLeader(group.ID) {
+			if isCommitting || v.committingShards == nil && v.hasUnresponsiveLeader(group.ID) {
 				unreported, s.SurvivableFailures = append(unreported, group.ID), min(s.SurvivableFailures, 0)
 			} else {
 				leaderless, s.SurvivableFailures = append(leaderless, group.ID), -1
@@ -108,12 +109,17 @@ func (s *Status) addShards(v *view) {
 		}
 		s.countReplicas(group.Nodes, report.Voters)
 		s.addReport(report)
+		if isCommitting {
+			s.ServingShardCount++
+			degraded, s.SurvivableFailures = append(degraded, group.ID), min(s.SurvivableFailures, 0)
+			continue
+		}
 		reachableCount := v.countReachable(report.Voters)
 		s.SurvivableFailures = max(-1, min(s.SurvivableFailures, report.SurvivableFailures, reachableCount-clustermap.QuorumSize))
 		// The leader counts the payloads of a failed voter until its liveness timeout.
 		s.SurvivableFailures = min(s.SurvivableFailures, max(report.SurvivableFailures-(report.HealthyVoterCount-reachableCount), 0))
 		// A leader commits nothing without a quorum of voters that are caught up. Its negative margin is then no evidence of unreadable data.
-		if min(reachableCount, report.HealthyVoterCount) < clustermap.QuorumSize {
+		if !v.hasQuorum(group.ID) {
 			leaderless = append(leaderless, group.ID)
 			continue
 		}

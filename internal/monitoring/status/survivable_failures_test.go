@@ -27,6 +27,10 @@ func TestSurvivableFailuresCountOnlyVerifiedCopies(t *testing.T) {
 		"unresponsive voter beside one that is behind": {func(_ *clustermap.Map, r reports) {
 			r[4], r[1].Shards[0].SurvivableFailures, r[1].Shards[0].HealthyVoterCount, r[1].Shards[0].VerifiedChunkMargin = nil, 1, 4, new(2)
 		}, 0},
+		"four control voters": {func(_ *clustermap.Map, r reports) {
+			r[0].Control.Voters, r[0].Control.HealthyVoterCount = r[0].Control.Voters[:4], 4
+		}, 1},
+		"no control leader":     {func(_ *clustermap.Map, r reports) { r[0].Control = nil }, 0},
 		"unverified chunk":      {func(_ *clustermap.Map, r reports) { r[1].Shards[0].VerifiedChunkMargin = new(1) }, 1},
 		"all chunks unverified": {func(_ *clustermap.Map, r reports) { r[1].Shards[0].VerifiedChunkMargin = new(-3) }, 0},
 		"report of an old map":  {func(_ *clustermap.Map, r reports) { r[1].Shards[0].MapVersion-- }, 0},

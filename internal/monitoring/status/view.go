@@ -1,6 +1,8 @@
 package status
 
 import (
+	"slices"
+
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/shard"
@@ -16,6 +18,10 @@ type view struct {
 	shards        map[clustermap.ShardID]leaderReport
 	control       *control.GroupReport
 	controlLeader clustermap.NodeID
+	// hasEarlierReports means that some of shards are from the previous round.
+	hasEarlierReports bool
+	// committingShards is the shards that lack a quorum by the reports, and have passed a probe. It is nil without one.
+	committingShards []clustermap.ShardID
 }
 
 type leaderReport struct {
@@ -97,6 +103,22 @@ func (v *view) isSettling() bool {
 		}
 	}
 	return v.control == nil && hasQuorum(&v.clusterMap.Control)
+}
+
+// hasOutdatedReport reports whether a leader has judged its redundancy before the last change of a node.
+func (v *view) hasOutdatedReport() bool {
+	return slices.ContainsFunc(v.clusterMap.Shards, func(group clustermap.Shard) bool {
+		report := v.shards[group.ID]
+		return report.Report != nil && report.MapVersion < v.nodesVersion
+	})
+}
+
+// countControlVoters returns the voters of the control group that answer and are caught up, or 0 without a leader.
+func (v *view) countControlVoters() int {
+	if v.control == nil {
+		return 0
+	}
+	return min(v.control.HealthyVoterCount, v.countReachable(v.control.Voters))
 }
 
 // isOnlyLagging reports whether a shard lacks full redundancy, although every node that is up
