@@ -185,6 +185,11 @@ func (b *blockBody) findOrdinal(key tile.RoutingKey) int {
 	return -1
 }
 
+func (b *blockBody) appendKey(buffer []byte, ordinal int) []byte {
+	decoded := &b.tiles[ordinal]
+	return b.templates[decoded.templateIndex].appendKey(append(buffer, b.prefix...), &decoded.numbers)
+}
+
 // orderedKey is the key of a tile of a block.
 type orderedKey struct {
 	key     tile.RoutingKey
@@ -197,8 +202,8 @@ func (b *blockBody) sortKeys() []orderedKey {
 	var texts strings.Builder
 	var buffer []byte
 	for ordinal := range b.tiles {
-		decoded, start := &b.tiles[ordinal], texts.Len()
-		buffer = b.templates[decoded.templateIndex].appendKey(append(buffer[:0], b.prefix...), &decoded.numbers)
+		start := texts.Len()
+		buffer = b.appendKey(buffer[:0], ordinal)
 		if ordinal == 0 {
 			texts.Grow(len(keys) * (len(buffer) + maxNumberCount))
 		}

@@ -32,6 +32,8 @@ const (
 type EntryTable struct {
 	sets        []entrySet
 	lastOwnerID atomic.Uint64
+	// blockFilters takes up to 54 MiB beyond the size of the table.
+	blockFilters blockFilters
 }
 
 // entrySet replaces its entries by the CLOCK algorithm. A lookup takes no lock.

@@ -29,24 +29,15 @@ const (
 type keyFilter struct {
 	locality   tile.RoutingKey
 	isComplete atomic.Bool
-	words      []atomic.Uint64
+	keys       bloomFilter
 	// usedAt is guarded by keyFilters.mutex.
 	usedAt time.Duration
 }
 
-func (f *keyFilter) locateKey(key tile.RoutingKey) (word *atomic.Uint64, mask uint64) {
-	hash := xxh3.HashString(string(key))
-	return &f.words[(hash>>18)%keyFilterWordCount], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63)
-}
-
-func (f *keyFilter) addKey(key tile.RoutingKey) {
-	word, mask := f.locateKey(key)
-	word.Or(mask)
-}
+func (f *keyFilter) addKey(key tile.RoutingKey) { f.keys.addHash(xxh3.HashString(string(key))) }
 
 func (f *keyFilter) mayContain(key tile.RoutingKey) bool {
-	word, mask := f.locateKey(key)
-	return !f.isComplete.Load() || word.Load()&mask == mask
+	return !f.isComplete.Load() || f.keys.mayContainKey(key)
 }
 
 // keyFilters is the filters of one leader.
@@ -76,7 +67,7 @@ func (s *keyFilters) addFilter(locality tile.RoutingKey, now time.Duration) *key
 	if len(s.filters) == maxKeyFilterCount {
 		return nil
 	}
-	added := &keyFilter{locality: locality, words: make([]atomic.Uint64, keyFilterWordCount), usedAt: now}
+	added := &keyFilter{locality: locality, keys: make(bloomFilter, keyFilterWordCount), usedAt: now}
 	s.filters = append(s.filters, added)
 	return added
 }
@@ -128,7 +119,9 @@ func (x Index) AreKeysNew(
 			unfiltered = localities[0]
 		}
 	}
-	err := x.Read(AllKeys, func(index *Reader) { areNew = !slices.ContainsFunc(keys, index.HasKey) })
+	err := x.Read(AllKeys, func(index *Reader) {
+		areNew = !slices.ContainsFunc(keys, func(key tile.RoutingKey) bool { return x.caches.entries.table.blockFilters.hasKey(index, key) })
+	})
 	return areNew && err == nil, unfiltered
 }
 
