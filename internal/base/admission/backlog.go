@@ -45,7 +45,7 @@ func (b *Backlog) AdmitRequest(limiter *Limiter, now, maxAge time.Duration, insp
 	case limiter.IsFull():
 		return false
 	case b.IsShedding(now):
-		limiter.startLimit(now) // The backlog would otherwise move into the cluster.
+		limiter.startStrictLimit(now) // The backlog would otherwise move into the cluster.
 	case maxAge < MinAbandonedTime && !limiter.HasLimit():
 		return true
 	}

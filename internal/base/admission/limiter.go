@@ -19,7 +19,9 @@ const (
 	// callers of such a backlog would time out and retry faster than it is served.
 	maxFailoverTime = 2 * time.Second
 	minStalledCount = 256
-	minLimit        = 32
+	// A limit is strict after such a stall, or once callers give up. Any other is at least minLimit, because a few slow
+	// shards would fill a lower one, and the requests of all others would be refused.
+	minStrictLimit, minLimit = 32, 256
 	// A limit ends after limitTimeout without a sign of overload, so that a later short stall causes no refusal. It
 	// also ends after limitIdleTimeout without a request.
 	limitTimeout     = time.Second
@@ -31,6 +33,10 @@ const (
 type Limiter struct {
 	// IsCongested, unless nil, must return true for requests to count as slow. It must not block.
 	IsCongested func() bool
+	// TargetTime, unless 0, replaces targetTime while no limit is strict.
+	TargetTime time.Duration
+
+	isStrict atomic.Bool
 
 	// limit is 0 while there is none.
 	limit, inFlightCount atomic.Int64
@@ -71,22 +77,39 @@ func (l *Limiter) StartRequest(now, queuedTime time.Duration) {
 		l.finishedAt.Store(int64(finishedAt))
 	}
 	isStalled := now-finishedAt > maxFailoverTime || now < time.Duration(l.backlogEnd.Load()) && count > l.stalledCount.Load()*5/4
-	if limit := l.limit.Load(); isStalled && count >= minStalledCount || limit > 0 && count >= limit {
-		l.startLimit(now)
+	if isStalled && count >= minStalledCount {
+		l.startStrictLimit(now)
+	} else if limit := l.limit.Load(); limit > 0 && count >= limit {
+		l.overloadedAt.Store(int64(now))
 	}
 }
 
-// startLimit starts the least limit, or prolongs the present one.
-func (l *Limiter) startLimit(now time.Duration) {
-	if l.overloadedAt.Store(int64(now)); !l.HasLimit() {
-		l.resetLimit(minLimit)
+// startStrictLimit starts the least limit, or prolongs the present one if that is strict.
+func (l *Limiter) startStrictLimit(now time.Duration) {
+	if l.overloadedAt.Store(int64(now)); !l.isStrict.Load() {
+		l.resetLimit(minStrictLimit)
 	}
+}
+
+func (l *Limiter) getTargetTime() time.Duration {
+	if l.TargetTime == 0 || l.isStrict.Load() {
+		return targetTime
+	}
+	return l.TargetTime
+}
+
+func (l *Limiter) getMinLimit() int64 {
+	if l.isStrict.Load() {
+		return minStrictLimit
+	}
+	return minLimit
 }
 
 func (l *Limiter) resetLimit(limit int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.limit.Store(limit)
+	l.isStrict.Store(limit > 0)
 	l.slowInFlightCount = 0
 }
 
@@ -102,7 +125,7 @@ func (l *Limiter) FinishRequest(startedAt, now time.Duration, isSuccess bool) {
 	if !isSuccess {
 		return
 	}
-	if l.successCount.Add(1); now-startedAt > targetTime {
+	if l.successCount.Add(1); now-startedAt > l.getTargetTime() {
 		l.slowCount.Add(1)
 	}
 	start := l.intervalStart.Load()
@@ -118,7 +141,7 @@ func (l *Limiter) endInterval(now, elapsed time.Duration) {
 	defer l.mutex.Unlock()
 	limit, inFlightCount := l.limit.Load(), l.inFlightCount.Load()
 	// This many would complete within the target time.
-	timelyCount := successCount * int64(targetTime) / int64(elapsed)
+	timelyCount := successCount * int64(l.getTargetTime()) / int64(elapsed)
 	switch {
 	case !isSlow:
 		if l.slowInFlightCount = 0; limit > 0 {
@@ -126,11 +149,12 @@ func (l *Limiter) endInterval(now, elapsed time.Duration) {
 		}
 		if now-time.Duration(l.overloadedAt.Load()) > limitTimeout {
 			limit = 0
+			l.isStrict.Store(false)
 		}
 	case limit == 0 && elapsed > minFailoverTime:
 		l.slowInFlightCount = inFlightCount
 	case limit > 0 || l.slowInFlightCount > 0 && inFlightCount > max(l.slowInFlightCount*5/4, maxUnlimitedCount):
-		limit = max(timelyCount, minLimit)
+		limit = max(timelyCount, l.getMinLimit())
 		l.overloadedAt.Store(int64(now))
 	case l.slowInFlightCount == 0 || inFlightCount < l.slowInFlightCount:
 		l.slowInFlightCount = inFlightCount

@@ -111,3 +111,32 @@ func TestShortStallSoonAfterAnOverloadCausesNoRefusal(t *testing.T) {
 	}
 	checkCondition(t, "refusals in a stall of 1 s", refusedCount > 0, false)
 }
+
+func TestBacklogWithinTheTargetTimeIsServed(t *testing.T) {
+	queue := requestQueue{limiter: Limiter{TargetTime: time.Second}}
+	refusedCount := 0
+	for millisecond := range 6000 {
+		// For 1.5 s, the cluster serves two thirds of the load.
+		refusedCount += queue.runMillisecond(3, 2+2*min(millisecond/1500, 1), true)
+	}
+	checkCondition(t, "refusals in a short overload", refusedCount > 0, false)
+	for range 10_000 {
+		refusedCount += queue.runMillisecond(4, 2, true)
+	}
+	checkCondition(t, "a bounded backlog in a lasting overload", refusedCount > 0 && len(queue.startTimes) < 2*2000, true)
+}
+
+func TestOnlyAStrictLimitFallsBelowTheLeastOne(t *testing.T) {
+	for _, isStrict := range []bool{false, true} {
+		var queue requestQueue
+		for millisecond := range 10_000 {
+			if isStrict {
+				queue.limiter.startStrictLimit(queue.now)
+			}
+			queue.runMillisecond(1, max(1-millisecond%10, 0), true)
+		}
+		if count := len(queue.startTimes); (count < minLimit-1) != isStrict {
+			t.Errorf("%d requests are in flight, and the limit is strict: %v", count, isStrict)
+		}
+	}
+}

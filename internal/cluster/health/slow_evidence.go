@@ -17,6 +17,8 @@ const (
 	minBusyCoreCount      = 0.5
 	minBusyBytesPerSecond = 50e6
 	busyFactor            = 1.5
+	// minSevereLevel is the level of late probes, 512 ms, at which requests to the node would time out.
+	minSevereLevel = 5
 )
 
 // Measurements is what a node has measured of itself. A zero field is unknown.
@@ -33,6 +35,9 @@ type Measurements struct {
 	PauseCount int `json:"pause_count,omitempty"`
 }
 
+// isPausing reports whether the node waits for a processor repeatedly.
+func (m *Measurements) isPausing() bool { return m.PauseCount > startLimits.maxPauseCount }
+
 // evidenceLimits is how clearly a node must differ from the others.
 type evidenceLimits struct {
 	// minLateCount is the least mean number of late probes of an observer, and lateFactor their least ratio to those of
@@ -42,6 +47,8 @@ type evidenceLimits struct {
 	deviceFactor time.Duration
 	// maxPauseCount limits the node's Measurements.PauseCount, because a device's latency includes the waits for a processor.
 	maxPauseCount int
+	// minLevel, if above minFaultLevel, is the lowest level of late probes that counts.
+	minLevel int
 }
 
 var (
@@ -49,6 +56,7 @@ var (
 	startLimits = evidenceLimits{minLateCount: 2.75, lateFactor: 8, deviceFactor: 4, maxPauseCount: 2}
 	// continuationLimits applies to a node that is slow already, and has shed its load.
 	continuationLimits = evidenceLimits{minLateCount: 1, lateFactor: 3, deviceFactor: 2, maxPauseCount: windowRoundCount}
+	severeLimits       = evidenceLimits{minLateCount: startLimits.minLateCount, lateFactor: startLimits.lateFactor, minLevel: minSevereLevel}
 )
 
 // WithMeasurements returns s with the results of getMeasurements for each node that is up.
@@ -64,6 +72,13 @@ func (s Survey) WithMeasurements(getMeasurements func(clustermap.NodeID) Measure
 	s.median.DiskLatency = getMedianOf(all, func(m Measurements) time.Duration { return m.DiskLatency })
 	s.median.CoreCount = getMedianOf(all, func(m Measurements) float64 { return m.CoreCount })
 	s.median.BytesPerSecond = getMedianOf(all, func(m Measurements) float64 { return m.BytesPerSecond })
+	pausingCount := 0
+	for _, measured := range all {
+		if measured.isPausing() {
+			pausingCount++
+		}
+	}
+	s.isSaturated = pausingCount > max(maxFailedCount, len(all)/slowShareDivisor)
 	// An SSD without writes says nothing about the speed of those with some.
 	writing := slices.DeleteFunc(all, func(m Measurements) bool { return m.SSDLatency == 0 })
 	s.median.SSDLatency = getMedianOf(writing, func(m Measurements) time.Duration { return m.SSDLatency })
@@ -120,7 +135,7 @@ func (s Survey) compareLateCounts(received report, level int) (comparison lateCo
 // their other peers.
 func (s Survey) describeLateProbes(id clustermap.NodeID, limits evidenceLimits) string {
 	reports := s.reports[id-1]
-	for level := lateLevelCount - 1; level >= minFaultLevel; level-- {
+	for level := lateLevelCount - 1; level >= max(minFaultLevel, limits.minLevel); level-- {
 		accuserCount := 0
 		for _, received := range reports {
 			if 2*float64(received.LateCounts[level]) >= limits.minLateCount {

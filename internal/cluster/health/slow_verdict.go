@@ -1,7 +1,6 @@
 package health
 
 import (
-	"cmp"
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -14,6 +13,10 @@ const (
 	evidenceUpdateTime = 5 * time.Second
 	// busyLingerTime is how long the late probes of a busy node remain in the observations.
 	busyLingerTime = suspicionTime + 3*time.Second
+	// lastingTime exceeds the time for which the late probes of a shortage of a few seconds remain in the observations.
+	lastingTime = 12 * time.Second
+	// measurementDelay is the time in which a node's own measurements follow its peers' observations.
+	measurementDelay = time.Second
 	// slowHistoryTime without evidence ends the count of a node's verdicts.
 	slowHistoryTime = 3 * maxBackoff
 	// At most one in slowShareDivisor nodes is slow or has a slow disk, because the others take over its work.
@@ -26,6 +29,8 @@ type slowVerdict struct {
 	evidence string
 	// These are for how long there has been evidence, and none.
 	accusedTime, clearTime time.Duration
+	// isProvisional means that the verdict is in force for late probes that have been neither lasting nor severe.
+	isProvisional bool
 }
 
 func (v *slowVerdict) getLimits() evidenceLimits {
@@ -99,10 +104,33 @@ func (t *tracker) observeSpeed(id clustermap.NodeID, round Round, mayBeSlow bool
 	if mayBeSlow && (t.busyTimeLeft == 0 || t.slowNode.evidence != "") {
 		lateProbes, slowSSD = survey.describeLateProbes(id, t.slowNode.getLimits()), survey.describeSlowSSD(id, t.slowNode.getLimits())
 	}
-	minAccusedTime := deviceConfirmationTime
-	if lateProbes != "" {
-		minAccusedTime = 0
+	if lateProbes != "" || slowSSD == "" {
+		t.judgeLateProbes(id, lateProbes, round)
+	} else {
+		t.slowNode.update(slowSSD, round.Elapsed, deviceConfirmationTime, &t.SlowCount)
 	}
-	t.slowNode.update(cmp.Or(lateProbes, slowSSD), round.Elapsed, minAccusedTime, &t.SlowCount)
 	t.slowDisk.update(slowDisk, round.Elapsed, deviceConfirmationTime, &t.SlowDiskCount)
+}
+
+// judgeLateProbes updates t.slowNode with evidence, which may be "". A demotion adds work to the other nodes. While
+// those are saturated, a node that only shares their lack of processor time needs lasting or severe evidence.
+func (t *tracker) judgeLateProbes(id clustermap.NodeID, evidence string, round Round) {
+	survey, verdict := round.Survey, &t.slowNode
+	isSevere := evidence != "" && survey.describeLateProbes(id, severeLimits) != ""
+	isDoubtful := survey.isSaturated && (evidence == "" || survey.measurements[id-1].isPausing())
+	var minAccusedTime time.Duration
+	switch {
+	case isSevere:
+	case isDoubtful:
+		minAccusedTime = lastingTime
+	case survey.isSaturated:
+		minAccusedTime = measurementDelay
+	}
+	isNew := verdict.evidence == ""
+	verdict.update(evidence, round.Elapsed, minAccusedTime, &t.SlowCount)
+	verdict.isProvisional = (isNew || verdict.isProvisional) && verdict.evidence != "" && !isSevere && verdict.accusedTime < lastingTime
+	if verdict.isProvisional && isDoubtful {
+		verdict.evidence, verdict.isProvisional = "", false
+		t.SlowCount--
+	}
 }

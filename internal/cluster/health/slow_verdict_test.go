@@ -15,13 +15,15 @@ type latencyModel struct {
 	random  *rand.Rand
 	windows [][peerCount]lateWindow
 	round   int
+	// lateTime is the duration of a late probe.
+	lateTime time.Duration
 }
 
 func newLatencyModel(nodeCount int) *latencyModel {
-	return &latencyModel{model: newModel(nodeCount), random: rand.New(rand.NewPCG(1, uint64(nodeCount))), windows: make([][peerCount]lateWindow, nodeCount)}
+	return &latencyModel{model: newModel(nodeCount), lateTime: 200 * time.Millisecond, random: rand.New(rand.NewPCG(1, uint64(nodeCount))), windows: make([][peerCount]lateWindow, nodeCount)}
 }
 
-// runWithLoss returns the nodes that were demoted during duration. A probe takes 200 ms with the probability that
+// runWithLoss returns the nodes that were demoted during duration. A probe is late with the probability that
 // getLateShare returns for the worse end of its link.
 func (m *latencyModel) runWithLoss(duration time.Duration, getLateShare func(clustermap.NodeID) float64) (demoted []clustermap.NodeID) {
 	const roundsPerSecond = 10
@@ -31,7 +33,7 @@ func (m *latencyModel) runWithLoss(duration time.Duration, getLateShare func(clu
 				window, share := &m.windows[index][position], max(getLateShare(m.Nodes[index].ID), getLateShare(observations[position].Node))
 				for offset := range roundsPerSecond {
 					if window.setLatency(m.round+offset, 0); m.random.Float64() < share {
-						window.setLatency(m.round+offset, 200*time.Millisecond)
+						window.setLatency(m.round+offset, m.lateTime)
 					}
 				}
 				observations[position].LateCounts = window.countLate()

@@ -19,6 +19,8 @@ type Survey struct {
 	// measurements is indexed like reports, and median has the median of each field. WithMeasurements sets them.
 	measurements []Measurements
 	median       Measurements
+	// isSaturated means that more nodes lack processor time than may be demoted, so the others cannot take over their work.
+	isSaturated bool
 }
 
 // report is one Observation, with all others of its observer.

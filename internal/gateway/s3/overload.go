@@ -10,6 +10,10 @@ import (
 	"stripeseal/internal/transport/rawsocket"
 )
 
+// readTargetTime is the admission.Limiter.TargetTime of reads. A read that waits costs no further work, unlike a late
+// put, so the backlog of a few slow seconds is served and not refused.
+const readTargetTime = time.Second
+
 var errTooManyRequests = newError(http.StatusServiceUnavailable, "SlowDown", "the cluster is overloaded, and the gateway has too many requests in flight")
 
 // checkOverload precedes authentication, which would be a fifth of the cost of a refusal.

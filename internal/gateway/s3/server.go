@@ -170,7 +170,7 @@ func NewServer(config Config) *Server {
 		credentials:  credentialSource{isCurrent: config.HasCurrentCredentials},
 		extraHandler: fasthttpadaptor.NewFastHTTPHandler(config.ExtraHandler),
 	}
-	server.reads.IsCongested = config.IsCongested
+	server.reads.IsCongested, server.reads.TargetTime = config.IsCongested, readTargetTime
 	if config.Client != nil {
 		server.Attach(config.Client, config.Maps)
 	}
