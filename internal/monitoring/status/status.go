@@ -91,7 +91,7 @@ type Status struct {
 	PaddingBytes          int64     `json:"padding_bytes"`
 	CompactionBudgetBytes int64     `json:"compaction_budget_bytes"`
 	ReclaimBacklogBytes   int64     `json:"reclaim_backlog_bytes"`
-	OverdueReclaimBytes   int64     `json:"overdue_reclaim_bytes,omitempty"`
+	OverdueReclaimBytes   int64     `json:"overdue_reclaim_bytes"`
 	// SlideRecordCount counts each slide once for each shard that has tiles of it. It is nil unless every shard knows
 	// its slides.
 	SlideRecordCount *int64 `json:"slide_record_count"`

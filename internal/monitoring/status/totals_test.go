@@ -1,7 +1,9 @@
 package status
 
 import (
+	"bytes"
 	"encoding/json"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/shard"
 	"stripeseal/internal/storage/device"
 )
 
@@ -79,5 +82,21 @@ func TestCapacityAmplificationExcludesOnlyRepair(t *testing.T) {
 	current.CapacityBytesWritten = map[string]int64{"seal": 125, "rebalance": 100, "repair": 1000}
 	if current.computeAmplification(); current.CapacityAmplification != 2.25 {
 		t.Fatalf("amplification is %v, expected 2.25", current.CapacityAmplification)
+	}
+}
+
+func TestEverySumOverShardsCanBeUnknown(t *testing.T) {
+	var report shard.Report
+	for _, field := range reflect.ValueOf(&report).Elem().Fields() {
+		if field.CanInt() && field.CanSet() {
+			field.SetInt(7)
+		}
+	}
+	summary := &Status{}
+	before, errBefore := json.Marshal(summary)
+	summary.addReport(leaderReport{Report: &report})
+	after, errAfter := json.Marshal(summary)
+	if errBefore != nil || errAfter != nil || !bytes.Equal(before, after) {
+		t.Errorf("one shard's report has changed the status without totals\n%s\nto\n%s\nwith the errors %v and %v", before, after, errBefore, errAfter)
 	}
 }
