@@ -85,12 +85,13 @@ func (p *process) openCapacityDirectory(config DiskFileConfig, previous device.D
 	options := p.getDeviceOptions(device.ThrottleHDD, counters)
 	// Reads count against a hard disk's rating, so they must outlast a crash like writes.
 	options.OnRead = options.OnWrite
-	options.CheckAccess = func() error { return p.encryption.checkDrive(config.Path) }
+	checkMount := func() error { return checkMounted(p.config.Directory, config.Path, statPath) }
+	options.CheckAccess = func() error { return errors.Join(checkMount(), p.encryption.checkDrive(config.Path)) }
 	path, result := filepath.Dir(config.Path), make(chan error, 1)
 	var responded sched.Event
 	go func() {
 		var err error
-		if _, statErr := statPath(path); statErr != nil && config.MayFormat && !config.IsOffline {
+		if _, statErr := statPath(path); statErr != nil && config.MayFormat && !config.IsOffline && checkMount() == nil {
 			_, err = device.OpenDirectory(path, options)
 		}
 		responded.Set()

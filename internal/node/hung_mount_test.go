@@ -18,7 +18,7 @@ func TestHungMountDoesNotBlockTheStart(t *testing.T) {
 			<-t.Context().Done()
 			return nil, os.ErrNotExist
 		}
-		starting := &process{written: sched.Real{}.NewSignal()}
+		starting := &process{config: FileConfig{Directory: t.TempDir()}, written: sched.Real{}.NewSignal()}
 		disk := starting.openCapacityDirectory(DiskFileConfig{Path: "/hung/chunks"}, nil, statHungPath)
 		if _, err := disk.Open("chunks"); !errors.Is(err, device.ErrHung) {
 			t.Fatalf("Open returned %v, expected %v", err, device.ErrHung)
@@ -33,7 +33,7 @@ func TestDirectoryThatAppearsAfterTheStartCanBeOpened(t *testing.T) {
 				time.Sleep(statDelay)
 				return os.Stat(path)
 			}
-			path, starting := filepath.Join(t.TempDir(), "mount", "chunks"), &process{written: sched.Real{}.NewSignal()}
+			path, starting := filepath.Join(t.TempDir(), "mount", "chunks"), &process{config: FileConfig{Directory: t.TempDir()}, written: sched.Real{}.NewSignal()}
 			disk := starting.openCapacityDirectory(DiskFileConfig{Path: path}, nil, statSlowly)
 			time.Sleep(statDelay)
 			if err := errors.Join(os.Mkdir(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)); err != nil {
