@@ -22,19 +22,22 @@ func (d *capacityDisk) checkDefect() error {
 	if err == nil {
 		err = d.probeWrites()
 	}
-	logger := d.store.config.Logger
 	if errors.Is(err, device.ErrFileReplaced) || errors.Is(err, errWritesRefused) {
-		if d.defect.Swap(&err) == nil {
-			d.store.changeEpoch()
-			logger.Error("capacity disk is out of service, but serves reads until a reload or a restart", "file", d.config.Path, "error", err)
-		}
+		d.setDefect(err)
 	} else if err == nil && d.defect.Swap(nil) != nil {
 		d.store.changeEpoch()
-		logger.Info("capacity disk is in service again", "file", d.config.Path)
+		d.store.config.Logger.Info("capacity disk is in service again", "file", d.config.Path)
 		d.store.orphans.requestFullSweep()
 		d.drainSignal.Notify()
 	}
 	return err
+}
+
+func (d *capacityDisk) setDefect(defect error) {
+	if d.defect.Swap(&defect) == nil {
+		d.store.changeEpoch()
+		d.store.config.Logger.Error("capacity disk is out of service, but serves reads until a reload or a restart", "file", d.config.Path, "error", defect)
+	}
 }
 
 // probeWrites rewrites the label once in writeProbeInterval, and whenever writes are in doubt.

@@ -97,3 +97,25 @@ func TestIdleDiskThatRefusesWritesOnlyServesReads(t *testing.T) {
 		})
 	}
 }
+
+func TestBusyDiskThatRefusesWritesOnlyServesReads(t *testing.T) {
+	for _, cause := range []error{syscall.EROFS, syscall.EPERM} {
+		runSimulation(t, 1, 1, func(n *testNode) {
+			n.start()
+			n.writeRange(0, 5)
+			n.capacityDisks[0].InjectError(device.OperationWrite, cause)
+			if err := n.write(5, fullLength, device.CauseSeal); err == nil {
+				t.Fatal("the write has succeeded")
+			}
+			n.sleep(time.Minute)
+			if state := n.store.GetStatus().Disks[0].State; state != DiskReadOnly {
+				t.Fatalf("the state is %v, expected a read-only disk", state)
+			}
+			n.requireChunk(0, fullLength)
+			n.capacityDisks[0].ClearFaults()
+			n.sleep(time.Minute)
+			n.requireMissingCount(makeIDs(0, 5), 0)
+			n.writeRange(6, 8)
+		})
+	}
+}

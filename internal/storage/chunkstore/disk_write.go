@@ -3,7 +3,9 @@ package chunkstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/storage/device"
@@ -19,13 +21,15 @@ type diskWrite struct {
 	hasFailed bool
 }
 
-// checkWriteError returns nil, ErrBusy or ErrFull. A device error fails the disk, which then has
+// checkWriteError returns nil, ErrBusy or ErrFull. A device error fails the disk, or makes it read-only. It then has
 // no free slot.
 func (d *capacityDisk) checkWriteError(err error) error {
 	if err == nil || errors.Is(err, ErrBusy) {
 		return err
 	}
-	if !errors.Is(err, device.ErrNoSpace) {
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EPERM) {
+		d.setDefect(fmt.Errorf("%w: %w", errWritesRefused, err))
+	} else if !errors.Is(err, device.ErrNoSpace) {
 		d.fail(err)
 	}
 	return ErrFull
