@@ -153,7 +153,7 @@ func (c *initCommand) createAuthority() (*authority.Authority, error) {
 	if err := errors.Join(failures...); err != nil {
 		return nil, err
 	}
-	issuer, err := authority.Create(c.Authority, authority.Cluster{ClusterID: rand.Text(), NodeSecret: rand.Text(), Seeds: c.Nodes})
+	issuer, err := authority.Create(c.Authority, authority.Cluster{ClusterID: rand.Text(), NodeSecret: rand.Text(), Seeds: c.Nodes, SharedNames: c.Names})
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +162,7 @@ func (c *initCommand) createAuthority() (*authority.Authority, error) {
 		return nil, err
 	}
 	for _, address := range c.Nodes {
-		token, err := issuer.IssueJoinToken(address, c.Names, c.Lifetime)
+		token, err := issuer.IssueJoinToken(address, nil, c.Lifetime)
 		if err == nil {
 			err = durable.WriteFile(filepath.Join(tokenDirectory, address), []byte(token+"\n"), 0o600)
 		}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 	"unicode"
+
+	"stripeseal/internal/tools/command"
 )
 
 // formatText returns a user's text as one column of a terminal: "-" if it is empty, and quoted if it
@@ -51,7 +53,7 @@ func escapeJSON(encoded string) string {
 
 // parseTime parses the value of flag: a date, an RFC 3339 time, or a duration that resolve converts.
 func parseTime(flag, text string, resolve func(time.Duration) time.Time) (time.Time, error) {
-	if duration, err := time.ParseDuration(text); err == nil {
+	if duration, err := command.ParseDuration(text); err == nil {
 		return resolve(duration).UTC(), nil
 	}
 	for _, layout := range []string{time.DateOnly, time.RFC3339} {
@@ -59,5 +61,5 @@ func parseTime(flag, text string, resolve func(time.Duration) time.Time) (time.T
 			return parsed.UTC(), nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("%s %q must be a duration such as 24h, a date such as 2030-01-31, or a time such as 2030-01-31T08:00:00Z", flag, text)
+	return time.Time{}, fmt.Errorf("%s %q must be a duration such as 24h or 30d, a date such as 2030-01-31, or a time such as 2030-01-31T08:00:00Z", flag, text)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"reflect"
 	"syscall"
 	"unicode/utf8"
 
@@ -27,7 +28,7 @@ func RunCommandLine(grammar any) {
 		kong.Name("stripeseal"),
 		kong.Description("A distributed store for small image tiles, with low write amplification."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		durationMapper,
+		durationMapper, kong.TypeMapper(reflect.TypeFor[int](), decimalMapper), kong.TypeMapper(reflect.TypeFor[int64](), decimalMapper),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	// The parser replaces invalid bytes, so the command would act on another key or path.

@@ -15,8 +15,8 @@ import (
 // longDurationPattern admits no more days than fit a time.Duration.
 var longDurationPattern = regexp.MustCompile(`^(?:(\d{1,5})d|(\d{1,3})y)$`)
 
-// parseDuration is time.ParseDuration, and also takes whole days or years.
-func parseDuration(text string) (time.Duration, error) {
+// ParseDuration is time.ParseDuration, and also takes whole days or years.
+func ParseDuration(text string) (time.Duration, error) {
 	const maxYears = 273
 	if match := longDurationPattern.FindStringSubmatch(text); match != nil {
 		days, _ := strconv.Atoi(match[1]) // It is 0 for an empty group.
@@ -31,13 +31,13 @@ func parseDuration(text string) (time.Duration, error) {
 	return duration, nil
 }
 
-// durationMapper makes every flag of the type time.Duration use parseDuration.
+// durationMapper makes every flag of the type time.Duration use ParseDuration.
 var durationMapper = kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
 	var text string
 	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
 		return err
 	}
-	duration, err := parseDuration(text)
+	duration, err := ParseDuration(text)
 	target.SetInt(int64(duration))
 	return err
 }))

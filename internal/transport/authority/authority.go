@@ -49,6 +49,8 @@ type Cluster struct {
 	ClusterID     string   `toml:"cluster_id" json:"cluster_id"`
 	NodeSecret    string   `toml:"node_secret" json:"node_secret"`
 	Seeds         []string `toml:"seeds" json:"seeds"`
+	// SharedNames is in the certificate of every join token, as the name of a load balancer must be.
+	SharedNames []string `toml:"shared_names,omitempty" json:"-"`
 }
 
 // Authority is the content of an authority's directory.

@@ -23,6 +23,24 @@ func issueTestToken(t testing.TB, lifetime time.Duration) string {
 	return text
 }
 
+func TestJoinTokenHasTheSharedNames(t *testing.T) {
+	directory := t.TempDir()
+	_, createErr := Create(directory, Cluster{ClusterID: "test", SharedNames: []string{"tiles.test"}})
+	loaded, err := Load(directory)
+	if err := errors.Join(createErr, err); err != nil {
+		t.Fatal(err)
+	}
+	text, issueErr := loaded.IssueJoinToken("127.0.0.3:7400", nil, time.Hour)
+	token, _, decodeErr := DecodeJoinToken(text)
+	certificate, err := tls.X509KeyPair([]byte(token.Certificate), []byte(token.Key))
+	if err := errors.Join(issueErr, decodeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	if err := certificate.Leaf.VerifyHostname("tiles.test"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestJoinTokenHasACertificateForItsHostsOnly(t *testing.T) {
 	text := issueTestToken(t, time.Hour)
 	token, err := ParseJoinToken("\ufeff" + text[:80] + "\r\n" + text[80:] + "\r\n")

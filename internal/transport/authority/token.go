@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"time"
 )
@@ -28,13 +29,13 @@ type JoinToken struct {
 }
 
 // IssueJoinToken returns the text of a token for the node at address. Its certificate is also
-// valid for extraHosts.
+// valid for SharedNames and extraHosts.
 func (a *Authority) IssueJoinToken(address string, extraHosts []string, lifetime time.Duration) (string, error) {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
 		return "", err
 	}
-	keyPair, err := a.IssueCertificate(append([]string{host}, extraHosts...), lifetime)
+	keyPair, err := a.IssueCertificate(slices.Concat([]string{host}, a.SharedNames, extraHosts), lifetime)
 	if err != nil {
 		return "", err
 	}
