@@ -17,6 +17,7 @@ import (
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/node"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/protocol"
 )
@@ -123,6 +124,7 @@ func TestAbandonedMarkerCompletesNoLaterChange(t *testing.T) {
 		"paused gateway":        func(s markedSlide, gateway *client.Client) func() { return s.abandonMarker(gateway, false, false) },
 		"proxy":                 func(s markedSlide, gateway *client.Client) func() { return s.abandonMarker(gateway, true, false) },
 		"proxy and new leaders": func(s markedSlide, gateway *client.Client) func() { return s.abandonMarker(gateway, true, true) },
+		"archive in a proxy":    func(s markedSlide, gateway *client.Client) func() { return s.abandonArchive(gateway, s.getMarker()) },
 		"ticket": func(s markedSlide, gateway *client.Client) func() {
 			ctx := s.issueMarkerTicket(gateway)
 			return func() { _, _ = gateway.Put(ctx, scratchBucket, s.getMarker()) }
@@ -152,6 +154,59 @@ func (s markedSlide) abandonMarker(gateway *client.Client, isInProxy, restartsNo
 		}
 		_, _ = gateway.Put(router.WithCaller(background, newCaller()), scratchBucket, s.getMarker())
 	}
+}
+
+// abandonArchive stores each member in a write of its own, as a tar upload does with its markers.
+func (s markedSlide) abandonArchive(gateway *client.Client, members ...client.Tile) (release func()) {
+	newCaller := s.abandonBehindProxy(true)
+	return func() {
+		s.Sleep(protocol.MaxFreshSignatureAge)
+		s.uploadInSteps(router.WithCaller(background, newCaller()), gateway, members)
+	}
+}
+
+func (s markedSlide) uploadInSteps(ctx context.Context, gateway *client.Client, members []client.Tile) {
+	for _, member := range members {
+		if gateway.Upload(ctx, scratchBucket, []client.Tile{member})[0].Err != nil {
+			return
+		}
+	}
+}
+
+func TestSlowArchiveCompletesItsOwnTiles(t *testing.T) {
+	runWithMarkedSlides(t, getMarkerOptions(1), func(s markedSlide) {
+		s.uploadInSteps(s.startLateCall().ctx, s.observer.client, []client.Tile{s.newTile(s.name+"tile-new", 20), s.getMarker()})
+		s.requireCompletion(true, "a late archive")
+	})
+}
+
+// The archive's own tile hides the time of the delete from the marker's shard.
+func TestKnownBugAbandonedArchiveCompletesASlideThatSpansShards(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "after an abandoned archive", func(t *testing.T) {
+		runTrial(t, getMarkerOptions(1), func(r *trial) {
+			r.Require(r.observer.client.CreateBucket(background, scratchBucket))
+			s := r.createMarkedSlide("spanning/", 200)
+			release := s.abandonArchive(s.Dial(s.Main, "writer:1"), s.newTile(s.name+"tile-new", 20), s.getMarker())
+			s.Sleep(minCallerTimeout + 10*time.Millisecond)
+			s.deleteLastTile()
+			release()
+			s.requireCompletion(false, "an abandoned archive")
+		})
+	})
+}
+
+func TestKnownBugZarrImageStaysCompleteWithoutANamedLevel(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "after the delete of a level", func(t *testing.T) {
+		runTrial(t, getMarkerOptions(1), func(r *trial) {
+			r.Require(r.observer.client.CreateBucket(background, scratchBucket))
+			level, image := r.createMarkedSlide("S.zarr/s0/", 1), r.createMarkedSlide("S.zarr/", 1)
+			r.Require(errors.Join(level.putTile(background, level.getMarker()), image.putTile(background, image.getMarker())))
+			r.Require(getError(r.observer.client.DeletePrefix(background, scratchBucket, level.name, time.Time{})))
+			image.requireCompletion(false, "the delete of a level")
+		})
+	})
 }
 
 // issueMarkerTicket returns the context of a request in which no clock shows a delay.
