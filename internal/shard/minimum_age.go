@@ -41,7 +41,7 @@ func (w *tileWriter) getRetentionCutoff(holds *clustermap.LegalHolds, bucket str
 }
 
 // protectYoungTiles adds the retention to the mutations that have no stricter protection.
-func (w *tileWriter) protectYoungTiles(request *protocol.WriteRequest, holds *clustermap.LegalHolds) error {
+func (w *tileWriter) protectYoungTiles(sender caller, request *protocol.WriteRequest, holds *clustermap.LegalHolds) error {
 	cutoff, err := w.getRetentionCutoff(holds, request.Bucket)
 	if cutoff == 0 {
 		return err
@@ -50,9 +50,10 @@ func (w *tileWriter) protectYoungTiles(request *protocol.WriteRequest, holds *cl
 	graceTime := holds.GetPolicy(request.Bucket).MetadataGraceTime
 	for index := range request.Mutations {
 		mutation := &request.Mutations[index]
+		isLateCopy := w.isLateMetadataCopy(sender, request.Bucket, mutation, holds)
 		// An imported time would shorten the tile's retention.
 		mutation.IsBackdated, mutation.Info.ModifiedAt = false, 0
-		if mutation.Protection != protocol.ProtectionNone || w.repairsLostTile(request.Bucket, mutation) {
+		if mutation.Protection != protocol.ProtectionNone || isLateCopy || w.repairsLostTile(request.Bucket, mutation) {
 			continue
 		}
 		mutation.Protection, mutation.Retention = protocol.ProtectionRetention, check
@@ -61,6 +62,20 @@ func (w *tileWriter) protectYoungTiles(request *protocol.WriteRequest, holds *cl
 		}
 	}
 	return nil
+}
+
+// isLateMetadataCopy reports whether mutation is a follower's copy of an overwrite that its source has made in the grace time,
+// however late it arrives. Only a sender that could remove the retention is trusted with that time.
+func (w *tileWriter) isLateMetadataCopy(sender caller, bucket string, mutation *protocol.Mutation, holds *clustermap.LegalHolds) bool {
+	if !mutation.IsBackdated || mutation.Kind != protocol.MutationPut || mutation.Condition != protocol.ConditionMD5 || !tile.IsZarrMetadata(mutation.Key) {
+		return false
+	}
+	policy, backup, credential := holds.GetPolicy(bucket), sender.clusterMap.Buckets[bucket].Backup, sender.clusterMap.Credentials[sender.accessKey]
+	if policy.IsLocked || policy.MetadataGraceTime == 0 || backup.Version == 0 || !backup.FailedOverAt.IsZero() || !credential.Allows(clustermap.VerbAdmin, bucket, "") {
+		return false
+	}
+	records, err := w.jobs.Details.ReadRecords([]tile.RoutingKey{tile.NewRoutingKey(bucket, mutation.Key)})
+	return err == nil && mutation.Info.ModifiedAt < records[0].Entry.Info.ModifiedAt+policy.MetadataGraceTime.Milliseconds()
 }
 
 // newGraceCheck returns the check of a key that has graceTime.

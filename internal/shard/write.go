@@ -137,7 +137,7 @@ func (w *tileWriter) admitWrite(sender caller, request *protocol.WriteRequest, w
 	}
 	if err == nil {
 		protectMutations(sender, request, write.LegalHolds)
-		err = w.protectYoungTiles(request, write.LegalHolds)
+		err = w.protectYoungTiles(sender, request, write.LegalHolds)
 	}
 	return err
 }

@@ -13,10 +13,15 @@ import (
 // reads, and then writes to the same key, thus knows that the write is applied by then or never.
 // The checks of ctx still apply.
 func WithFenceCheck(ctx context.Context, check func() error) context.Context {
+	return addFenceCheck(ctx, check, false)
+}
+
+func addFenceCheck(ctx context.Context, check func() error, isForTarget bool) context.Context {
 	outer := GetWriteOptions(ctx)
 	return ChangeWriteOptions(ctx, func(options *WriteOptions) {
-		options.checkFence = func() error {
-			if err := outer.runFenceCheck(); err != nil {
+		options.needsBarrier = options.needsBarrier || isForTarget
+		options.checkFence = func(isInternal bool) error {
+			if err := outer.runFenceCheck(isInternal); err != nil || isInternal && isForTarget {
 				return err
 			}
 			return check()
@@ -25,9 +30,9 @@ func WithFenceCheck(ctx context.Context, check func() error) context.Context {
 }
 
 // WithTargetCheck is WithFenceCheck for a check that reads the keys of the write. A fence does not guard against the writes
-// that were accepted before it, so check runs only once those are applied.
+// that were accepted before it, so check runs only once those are applied. It does not run for the pieces and the record of an upload.
 func WithTargetCheck(ctx context.Context, check func() error) context.Context {
-	return WithFenceCheck(ChangeWriteOptions(ctx, func(options *WriteOptions) { options.needsBarrier = true }), check)
+	return addFenceCheck(ctx, check, true)
 }
 
 // waitForBarrier follows the receipt of a fence of term. It returns false if the write needs a barrier, and node does not lead in term.
@@ -43,12 +48,13 @@ func (w *writeState) waitForBarrier(node *clustermap.Node, term uint64) (bool, e
 	return clock.term == term, err
 }
 
-func (o WriteOptions) runFenceCheck() error {
+// runFenceCheck takes whether the write is to an internal bucket.
+func (o WriteOptions) runFenceCheck(isInternal bool) error {
 	if o.checkFence == nil {
 		return nil
 	}
-	return o.checkFence()
+	return o.checkFence(isInternal)
 }
 
 // RunFenceCheck runs the checks of ctx for a change that has no fence of a shard, such as one of the cluster map.
-func RunFenceCheck(ctx context.Context) error { return GetWriteOptions(ctx).runFenceCheck() }
+func RunFenceCheck(ctx context.Context) error { return GetWriteOptions(ctx).runFenceCheck(false) }

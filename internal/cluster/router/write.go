@@ -9,6 +9,7 @@ import (
 	"stripeseal/internal/base/admission"
 	"stripeseal/internal/base/rounds"
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
@@ -190,7 +191,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 			} else if !isReadable {
 				continue
 			}
-			if err := w.options.runFenceCheck(); err != nil {
+			if err := w.options.runFenceCheck(tile.IsInternalBucket(w.write.Bucket)); err != nil {
 				return nil, err
 			}
 			// The order matters: any write that the caller starts after giving up is after the fence.

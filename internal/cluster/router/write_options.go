@@ -28,7 +28,7 @@ type WriteOptions struct {
 	ModificationLimit int64
 
 	// checkFence and needsBarrier are set by WithFenceCheck and WithTargetCheck.
-	checkFence   func() error
+	checkFence   func(isInternal bool) error
 	needsBarrier bool
 }
 

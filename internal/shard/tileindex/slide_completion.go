@@ -125,7 +125,9 @@ func (t *SlideTable) reportChange(change Change) {
 // changeNestedSlides applies event to the nested slides of its key. parent is the record of locality, or nil.
 func (t *SlideTable) changeNestedSlides(parent *Slide, locality tile.RoutingKey, event *slideEvent) {
 	key := event.record.Key
-	if completed, isMarker := GetCompletedSlide(key); isMarker && event.isPut && completed != locality {
+	// From level 4, a marker that completes nothing makes its directory a slide too.
+	isStored := event.isPut || event.hasLevel4 && event.after.TileCount > 0
+	if completed, isMarker := GetCompletedSlide(key); isMarker && isStored && completed != locality {
 		t.ensureRecord(completed)
 	} else if parent == nil || !parent.HasNestedSlides {
 		return

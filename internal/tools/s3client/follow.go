@@ -26,6 +26,12 @@ func (b *Bucket) PrepareToFollow() {
 	b.hasBatchReads, b.objectErrorTimeout, b.batchRetryCount = true, 2*time.Second, 2
 }
 
+// IsStripeseal follows DetectBatchReads or PrepareToFollow.
+func (b *Bucket) IsStripeseal() bool { return b.hasBatchReads }
+
+// IsInvalid reports whether a request has failed with the status 400.
+func IsInvalid(err error) bool { return getStatusCode(err) == http.StatusBadRequest }
+
 // IsPermanent reports whether the source has refused a request for a reason that a repetition does not change.
 func IsPermanent(err error) bool {
 	return getStatusCode(err) != 0 && !isRetryable(err) || isMisconfigured(err)

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"stripeseal/client"
-	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/tools/progress"
 	"stripeseal/internal/tools/s3client"
@@ -51,6 +50,8 @@ type bucketImporter struct {
 	store   *client.Client
 	policy  copyPolicy
 	markers *markerQueue[s3client.Entry]
+	// markerOptions has the markers that are being written, by their keys in the source.
+	markerOptions map[string]markerOptions
 	// requests limits single reads, and objectMemory the copies of single objects.
 	requests, objectMemory *semaphore.Weighted
 	// getUnreadable calls listUnreadable once.
@@ -60,8 +61,6 @@ type bucketImporter struct {
 	maxLaterSize int
 	// guard is the follower whose round this is, or nil.
 	guard *follower
-	// onCopied, unless nil, is called concurrently after each write.
-	onCopied func(objectCopy)
 	// onUnsettled gets each key that has appeared or vanished in the source between two reads, so that the destination
 	// may be left with a version from before both.
 	onUnsettled func(key string)
@@ -78,10 +77,14 @@ func ImportBucket(ctx context.Context, store *client.Client, job BucketImport, o
 	i := newBucketImporter(ctx, store, job, observer)
 	err := i.prepareImport(ctx)
 	if err == nil {
-		err = i.copySlides(ctx, i.listSource)
+		err = i.copyAllButMarkers(ctx, i.listSource, i.queueMarker)
 	}
-	if err == nil && job.Deletes {
-		err = i.deleteAbsentTiles(ctx)
+	if err == nil {
+		// A delete would end the completion of its slide.
+		if job.Deletes {
+			err = i.deleteAbsentTiles(ctx)
+		}
+		err = cmp.Or(err, i.copyMarkers(ctx, i))
 	}
 	return i.Summary, cmp.Or(ctx.Err(), err)
 }
@@ -96,7 +99,7 @@ func (j *BucketImport) validate() error {
 func newBucketImporter(ctx context.Context, store *client.Client, job BucketImport, observer progress.Observer) *bucketImporter {
 	markers := newMarkerQueue[s3client.Entry]()
 	i := &bucketImporter{
-		BucketImport: job, Tracker: progress.Tracker{Observer: markers.recordFailures(observer)}, store: store, markers: markers,
+		BucketImport: job, Tracker: progress.Tracker{Observer: markers.recordFailures(observer)}, store: store, markers: markers, markerOptions: map[string]markerOptions{},
 		requests: semaphore.NewWeighted(int64(job.RequestCount)), objectMemory: semaphore.NewWeighted(maxObjectMemory), onUnsettled: func(string) {},
 	}
 	i.getUnreadable = sync.OnceValues(func() (map[string]*clustermap.LegalHold, error) { return i.listUnreadable(ctx) })
@@ -210,9 +213,7 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3client.Entr
 		switch {
 		case result.Err == nil:
 			existing, planned.condition = &result.Info, client.Condition{IfMD5: new(result.Info.MD5)}
-			if planned.replacedAt = existing.ModifiedAt; existing.MD5 == tile.LostMD5 {
-				existing = nil // Its content is lost, and its time is only an upper bound.
-			}
+			planned.replacedAt = existing.ModifiedAt
 		case planned.key == "" && planned.listed.Size == 0:
 			counts.CurrentCount++ // The root of a bucket has no directory marker.
 			continue
@@ -223,7 +224,13 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3client.Entr
 		case !errors.Is(result.Err, client.ErrNotFound):
 			return nil, fmt.Errorf("look up %q in the destination: %w", planned.key, result.Err)
 		}
-		switch i.policy.decideCopy(planned, existing, now) {
+		decision := i.policy.decideCopy(planned, existing, now)
+		if options, isMarker := i.markerOptions[planned.listed.Key]; isMarker {
+			if planned.completesNoSlide, planned.condition.IfSlideVersion = options.completesNoSlide, options.slideVersion; decision == decisionCurrent {
+				decision = decisionCopy
+			}
+		}
+		switch decision {
 		case decisionCopy:
 			copies = append(copies, planned)
 		case decisionCurrent:
@@ -284,9 +291,6 @@ func (i *bucketImporter) addCopied(copied objectCopy, isVerified bool) {
 	if copied.isUnchanged {
 		i.AddSummary(progress.Summary{CurrentCount: 1})
 		return
-	}
-	if i.onCopied != nil {
-		i.onCopied(copied)
 	}
 	counts := progress.Summary{CopiedCount: 1, CopiedBytes: int64(copied.listed.Size)}
 	if !isVerified {

@@ -86,7 +86,7 @@ func (i *bucketImporter) acceptTile(target *tileCopy, headers *s3client.Headers)
 	}
 	target.tile = client.Tile{
 		Key: target.key, Data: target.content, MD5: &digest, Attributes: target.getAttributes(headers),
-		ModifiedAt: target.getModifiedAt(), Condition: target.condition,
+		ModifiedAt: target.getModifiedAt(), Condition: target.condition, CompletesNoSlide: target.completesNoSlide,
 	}
 	return nil
 }
@@ -124,6 +124,8 @@ func (i *bucketImporter) uploadCopies(ctx context.Context, copies []*tileCopy) e
 			conflicts = append(conflicts, target.listed)
 		case i.isFatalCopyError(result.Err) || client.IsTransient(result.Err):
 			return fmt.Errorf("write %q: %w", target.key, result.Err)
+		case target.completesNoSlide && errors.Is(result.Err, errors.ErrUnsupported):
+			i.AddFailure(target.listed.Key, errStaleMarker)
 		default:
 			i.AddFailure(target.listed.Key, result.Err)
 		}

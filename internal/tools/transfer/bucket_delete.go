@@ -99,12 +99,7 @@ func (i *bucketImporter) copyChanges(ctx context.Context, absentKeys []string) e
 			return i.listRenameCandidates(ctx, sizes)
 		}
 	}
-	previous := i.Summary
-	i.getUnreadable = getNoUnreadable
-	err := i.copySlides(ctx, listObjects)
-	i.Summary.CurrentCount, i.Summary.ExpiredCount = previous.CurrentCount, previous.ExpiredCount
-	i.Summary.FoundCount = i.Summary.GetFinishedCount()
-	return err
+	return i.repeatPass(func() error { return i.copyAllButMarkers(ctx, listObjects, i.queueMarker) })
 }
 
 // headDestination returns the result of each of relativeKeys in the destination.

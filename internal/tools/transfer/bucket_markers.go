@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/tools/progress"
 	"stripeseal/internal/tools/s3client"
 )
 
@@ -19,8 +18,9 @@ func (i *bucketImporter) copyAllButMarkers(ctx context.Context, listObjects obje
 		return func(yield func([]s3client.Entry, error) bool) {
 			for entries, err := range listObjects(ctx) {
 				others := slices.DeleteFunc(entries, func(entry s3client.Entry) bool {
+					// A key in the root of a bucket is no marker.
 					slide, isMarker := tile.GetMarkedSlide(entry.Key)
-					if isMarker {
+					if isMarker = isMarker && tile.IsCompletionMarker(i.getDestinationName(entry.Key)) && i.OnDryRun == nil; isMarker {
 						addMarker(slide, entry)
 					}
 					return isMarker
@@ -33,28 +33,66 @@ func (i *bucketImporter) copyAllButMarkers(ctx context.Context, listObjects obje
 	})
 }
 
-// copyMarkers copies those of i.markers.
-func (i *bucketImporter) copyMarkers(ctx context.Context) error {
-	return i.markers.flushMarkers(func(markers []s3client.Entry) error {
-		return i.copyObjects(ctx, func(context.Context) iter.Seq2[[]s3client.Entry, error] {
-			return func(yield func([]s3client.Entry, error) bool) {
-				for part := range slices.Chunk(markers, s3client.MaxBatchKeyCount) {
-					if !yield(part, nil) {
+func (i *bucketImporter) queueMarker(slide string, marker s3client.Entry) {
+	i.markers.markers[slide] = marker
+}
+
+func ignoreMarker(string, s3client.Entry) {}
+
+func (i *bucketImporter) copyEntries(ctx context.Context, entries []s3client.Entry) error {
+	return i.copyObjects(ctx, func(context.Context) iter.Seq2[[]s3client.Entry, error] {
+		return func(yield func([]s3client.Entry, error) bool) { yield(entries, nil) }
+	})
+}
+
+// repeatPass runs a pass over objects that an earlier one has seen, without counting a skipped one again.
+func (i *bucketImporter) repeatPass(run func() error) error {
+	previous, getUnreadable := i.Summary, i.getUnreadable
+	i.getUnreadable = getNoUnreadable
+	err := run()
+	i.Summary.CurrentCount, i.Summary.ExpiredCount, i.getUnreadable = previous.CurrentCount, previous.ExpiredCount, getUnreadable
+	i.Summary.FoundCount = previous.FoundCount + i.Summary.GetFinishedCount() - previous.GetFinishedCount()
+	return err
+}
+
+// listSlide implements slideCopier.
+func (i *bucketImporter) listSlide(ctx context.Context, slide string) iter.Seq2[[]s3client.Entry, error] {
+	return i.Source.ListPages(ctx, slide, "")
+}
+
+// copyRelatedKeys implements slideCopier. Only a partition can lack them, and the process that has them may never run.
+func (i *bucketImporter) copyRelatedKeys(ctx context.Context, slides []string) error {
+	if i.Partition.Count <= 1 {
+		return nil
+	}
+	for _, slide := range slides {
+		descriptor, isDeepZoom := getDescriptorKey(slide)
+		if !isDeepZoom || !tile.Scope(i.SourceLocation.Prefix).Contains(descriptor) {
+			continue
+		}
+		entry, err := i.Source.LookUpKey(ctx, descriptor)
+		if entry != nil {
+			err = i.repeatPass(func() error { return i.copyEntries(ctx, []s3client.Entry{*entry}) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return i.copyAgain(ctx, slices.DeleteFunc(slides, func(slide string) bool { return !isZarr(slide) }))
+}
+
+// copyAgain implements slideCopier.
+func (i *bucketImporter) copyAgain(ctx context.Context, slides []string) error {
+	listObjects := func(ctx context.Context) iter.Seq2[[]s3client.Entry, error] {
+		return func(yield func([]s3client.Entry, error) bool) {
+			for _, slide := range slides {
+				for entries, err := range i.listSlide(ctx, slide) {
+					if !yield(slices.DeleteFunc(entries, func(entry s3client.Entry) bool { return !isZarr(slide) && !isTileOfSlide(entry.Key, slide) }), err) {
 						return
 					}
 				}
 			}
-		})
-	}, func(marker s3client.Entry) {
-		i.AddSummary(progress.Summary{FoundCount: 1})
-		i.AddFailure(marker.Key, errIncompleteSlide)
-	})
-}
-
-// copySlides is copyObjects with the markers last.
-func (i *bucketImporter) copySlides(ctx context.Context, listObjects objectLister) error {
-	if err := i.copyAllButMarkers(ctx, listObjects, func(slide string, marker s3client.Entry) { i.markers.markers[slide] = marker }); err != nil {
-		return err
+		}
 	}
-	return i.copyMarkers(ctx)
+	return i.repeatPass(func() error { return i.copyAllButMarkers(ctx, listObjects, ignoreMarker) })
 }

@@ -76,7 +76,7 @@ func (i *bucketImporter) copyObject(ctx context.Context, planned objectCopy) err
 		return fmt.Errorf("%w: %d bytes exceed the limit of %d", client.ErrTooLarge, planned.listed.Size, client.MaxObjectSize)
 	}
 	partCount, _ := parseETag(planned.listed.ETag)
-	if partCount == 0 {
+	if partCount == 0 || planned.completesNoSlide {
 		return i.streamObject(ctx, planned)
 	}
 	err := i.copyParts(ctx, planned, partCount)
@@ -95,7 +95,7 @@ func (i *bucketImporter) streamObject(ctx context.Context, planned objectCopy) e
 	isVerified := false
 	source := client.Object{
 		Key: planned.key, Content: content, ExpectedSize: planned.listed.Size,
-		Attributes: content.Attributes, Condition: planned.condition, ModifiedAt: planned.getModifiedAt(),
+		Attributes: content.Attributes, Condition: planned.condition, ModifiedAt: planned.getModifiedAt(), CompletesNoSlide: planned.completesNoSlide,
 		Verify: func(info *client.Info) (err error) {
 			isVerified, err = verifyETag(planned.listed, &content.Headers, info.MD5, 0, i.HasOpaqueETags)
 			info.Attributes = planned.getAttributes(&content.Headers)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/tools/s3client"
 )
@@ -24,6 +25,9 @@ var errNewer = errors.New("the destination has a different version that may be n
 
 // errDatedAhead accompanies errNewer while the source's time is in the future, and so shows no order.
 var errDatedAhead = errors.New("the source's version is dated in the future")
+
+// isKeptAsNewer reports whether no later attempt would copy the tile either.
+func isKeptAsNewer(err error) bool { return errors.Is(err, errNewer) && !errors.Is(err, errDatedAhead) }
 
 func newNewerError(listed s3client.Entry, now time.Time) error {
 	if listed.ModifiedAt.After(now) {
@@ -46,6 +50,7 @@ type objectCopy struct {
 	isUnchanged bool
 	// hasOtherAttributes is the result of compareFutureAttributes.
 	hasOtherAttributes bool
+	completesNoSlide   bool
 }
 
 func (c *objectCopy) getModifiedAt() time.Time {
@@ -73,8 +78,6 @@ type copyPolicy struct {
 	overwritesNewer bool
 	// hasRetention means that the destination dates each copy by its arrival.
 	hasRetention bool
-	// rewritesEqual copies a tile that is up to date.
-	rewritesEqual bool
 	// bucket, lifecycle and holds are those of the destination.
 	bucket    string
 	lifecycle []client.LifecycleRule
@@ -84,12 +87,12 @@ type copyPolicy struct {
 // decideCopy compares a listed object with existing, which is nil if the destination lacks its key.
 func (p copyPolicy) decideCopy(planned objectCopy, existing *client.Info, now time.Time) copyDecision {
 	listed := planned.listed
-	if existing != nil {
+	// A tile without an MD5 has lost its content, and its time is only an upper bound. Another size shows another version.
+	if existing != nil && (existing.MD5 != tile.LostMD5 || existing.Size != listed.Size) {
 		// Neither a time in the future nor the same whole second shows that the source's version is the later one.
 		order, isInFuture := listed.CompareTime(existing.ModifiedAt), listed.ModifiedAt.After(now)
 		isProtected := !p.overwritesNewer && (order < 0 || isInFuture || order == 0 && listed.ModifiedAt.Nanosecond() == 0)
 		switch {
-		case p.rewritesEqual && order == 0 && hasContent(existing, listed):
 		// Without an ETag, only an equal time shows that the content is the same.
 		case hasContent(existing, listed) && !planned.hasOtherAttributes && (order == 0 || (isProtected || isInFuture || hasTruncatedTime(existing, listed) || p.hasRetention && order < 0) && listed.ETag != ""):
 			return decisionCurrent

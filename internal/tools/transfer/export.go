@@ -38,6 +38,9 @@ type exporter struct {
 	manifests manifestWriter
 	// wasEmpty means that root had no file of an earlier export.
 	wasEmpty bool
+	markers  *markerQueue[exportedMarker]
+	// isStale has the keys of the markers that complete no slide.
+	isStale map[string]bool
 }
 
 // ResolveExportSource returns the directory of source, so that Export writes its content without its name. It fails
@@ -73,6 +76,7 @@ func Export(ctx context.Context, store Store, source Location, outputDirectory s
 // ExportAndMerge is Export, but accepts other files in outputDirectory.
 func ExportAndMerge(ctx context.Context, store Store, source Location, outputDirectory string, observer progress.Observer) (progress.Summary, error) {
 	selection := tile.Selection{Prefix: source.Prefix}
+	start, startError := readFeedEnd(ctx, store, source)
 	getNextPage, stopListing := iter.Pull2(ListSelection(ctx, retryingLister{store}, source.Bucket, selection))
 	defer stopListing()
 	page, err, hasPage := getNextPage()
@@ -82,7 +86,8 @@ func ExportAndMerge(ctx context.Context, store Store, source Location, outputDir
 	if !hasPage && source.Prefix != "" {
 		return progress.Summary{}, fmt.Errorf("no key in the bucket %q is selected by %q", source.Bucket, source.Prefix)
 	}
-	e := &exporter{Tracker: progress.Tracker{Observer: observer}, store: store, source: source}
+	markers := newMarkerQueue[exportedMarker]()
+	e := &exporter{Tracker: progress.Tracker{Observer: markers.recordFailures(observer)}, store: store, source: source, markers: markers, isStale: map[string]bool{}}
 	if err = durable.MkdirAll(outputDirectory, 0o777); err == nil {
 		e.root, err = os.OpenRoot(outputDirectory)
 	}
@@ -92,6 +97,7 @@ func ExportAndMerge(ctx context.Context, store Store, source Location, outputDir
 	defer e.root.Close()
 	e.wasEmpty = isEmptyDirectory(e.root)
 
+	parent := ctx
 	downloads, ctx := errgroup.WithContext(ctx)
 	downloads.SetLimit(batchConcurrency)
 	var namer fileNamer
@@ -109,6 +115,9 @@ func ExportAndMerge(ctx context.Context, store Store, source Location, outputDir
 	if downloadError := downloads.Wait(); downloadError != nil {
 		err = downloadError
 	}
+	if err == nil {
+		err = e.exportMarkers(parent, start, startError)
+	}
 	return e.Summary, err
 }
 
@@ -118,16 +127,21 @@ type download struct {
 	files []exportedFile
 }
 
-// splitPage divides a page of the listing into downloads.
+// splitPage divides a page of the listing into downloads, and queues its markers.
 func (e *exporter) splitPage(tiles []client.Info, namer *fileNamer) (batches []download) {
 	byteCount := maxBatchByteCount
 	for _, listed := range tiles {
+		file := namer.assignFile(strings.TrimPrefix(listed.Key, e.source.getParentPrefix()))
+		if slide, isMarker := tile.GetMarkedSlide(listed.Key); isMarker {
+			e.markers.markers[slide] = exportedMarker{file, listed.Size}
+			continue
+		}
 		if byteCount >= maxBatchByteCount {
 			batches, byteCount = append(batches, download{}), 0
 		}
 		batch := &batches[len(batches)-1]
 		batch.keys = append(batch.keys, listed.Key)
-		batch.files = append(batch.files, namer.assignFile(strings.TrimPrefix(listed.Key, e.source.getParentPrefix())))
+		batch.files = append(batch.files, file)
 		byteCount += listed.Size
 	}
 	return batches
@@ -205,7 +219,9 @@ func (e *exporter) writeFiles(
 		}
 		err := writeErrors[index]
 		if err == nil {
-			records = append(records, newManifestRecord(batch.files[index], &result.Info, fileMD5s[index]))
+			record := newManifestRecord(batch.files[index], &result.Info, fileMD5s[index])
+			record.CompletesNoSlide = e.isStale[key]
+			records = append(records, record)
 			err = e.checkDuplicateFiles(key, batch.files[index])
 		}
 		if err != nil {

@@ -184,7 +184,7 @@ func (r *round) deleteKeys(ctx context.Context, keys []string) error {
 	}
 	countedCount := 0
 	for _, key := range keys {
-		if r.addToSet(r.changedLocalities, tile.GetLocalityPrefix(key)); !r.isConfirmedDelete(key) {
+		if !r.isConfirmedDelete(key) {
 			countedCount++
 		}
 	}

@@ -117,11 +117,13 @@ func (r *round) countTiles(ctx context.Context, limit int64) (int64, error) {
 		if page, err = r.listDestinationSlides(ctx, r.SourceLocation.Prefix, page.Cursor); err != nil {
 			return 0, err
 		}
-		slides := r.newRangeSet()
-		for _, change := range page.Changes {
-			slides.addRange(change.Slide, "", "")
+		recordedCount, others, err := r.sumSlideRecords(ctx, page.Changes)
+		if err != nil {
+			return 0, err
+		} else if count.Add(recordedCount) >= limit {
+			break
 		}
-		if err := visitRanges(ctx, r.importer.listDestinationRanges, slides.ranges, func(_ context.Context, _ []tile.SlideRange, listed protocol.SlideRangePage) error {
+		if err := visitRanges(ctx, r.importer.listDestinationRanges, r.getSlideRanges(others...), func(_ context.Context, _ []tile.SlideRange, listed protocol.SlideRangePage) error {
 			if count.Add(int64(len(listed.Tiles))) >= limit {
 				return errLimit
 			}
@@ -133,4 +135,28 @@ func (r *round) countTiles(ctx context.Context, limit int64) (int64, error) {
 		}
 	}
 	return count.Load(), nil
+}
+
+// sumSlideRecords returns the tiles of those slides of the destination that have a count there, and the other slides.
+func (r *round) sumSlideRecords(ctx context.Context, changes []client.Change) (count int64, others []string, err error) {
+	var localities, names []string
+	for _, change := range changes {
+		switch locality := max(tile.GetLocalityPrefix(change.Slide), r.SourceLocation.Prefix); {
+		case change.Slide != locality: // Its locality counts its tiles.
+		case change.Slide == r.SourceLocation.Prefix:
+			others = append(others, change.Slide)
+		default:
+			localities, names = append(localities, change.Slide), append(names, r.importer.getDestinationName(change.Slide))
+		}
+	}
+	states, err := r.store.ReadSlideStates(ctx, r.Destination.Bucket, names)
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, client.ErrInvalid) {
+		return 0, append(others, localities...), nil
+	}
+	for _, state := range states {
+		if count += state.TileCount; state.HasMarker {
+			count++
+		}
+	}
+	return count, others, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -59,11 +60,16 @@ func (f *follower) copyHolds(ctx context.Context, storedHolds, sourceHolds []cli
 		return err
 	}
 	sourceTag := fmt.Sprintf("%s%016x, set ", holdTagPrefix, xxh3.HashString(fmt.Sprint(cursor.Identity)))
+	stored, source := indexHolds(storedHolds), indexHolds(sourceHolds)
 	if f.Partition.Index == 0 {
-		err = f.setHolds(ctx, sourceTag, indexHolds(storedHolds), sourceHolds, completeUntil)
+		err = f.setHolds(ctx, sourceTag, stored, sourceHolds, completeUntil)
+	} else {
+		maps.DeleteFunc(f.pendingHolds, func(identity client.LegalHold, _ pendingProtection) bool {
+			return stored[identity].Name != "" || source[identity].Name == ""
+		})
 	}
 	if f.progress.Suspension == "" {
-		err = errors.Join(err, f.releaseHolds(ctx, sourceTag, storedHolds, indexHolds(sourceHolds)))
+		err = errors.Join(err, f.releaseHolds(ctx, sourceTag, storedHolds, source))
 	}
 	return err
 }
@@ -118,6 +124,9 @@ func (f *follower) releaseHolds(ctx context.Context, sourceTag string, storedHol
 		switch {
 		case !strings.HasPrefix(stored.Reason, copiedReasonPrefix) || !f.isFromPresentSource(sourceTag, stored):
 		case !isInSource || wasSetAgain && hasHeldKey:
+			if _, isPending := f.pendingHolds[identity]; isInSource && !isPending {
+				f.pendingHolds[identity] = pendingProtection{seenAt: time.Now(), previousUntil: f.getFinishedProgress().CompleteUntil}
+			}
 			identity.Reason = "released at the source"
 			released = append(released, identity)
 		case wasSetAgain:

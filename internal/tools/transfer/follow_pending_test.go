@@ -288,3 +288,24 @@ func testImportedTilesAreCurrent(p *sitePair) {
 		p.t.Fatalf("the backup has %+v, expected that only the changed tile was copied again", stored)
 	}
 }
+
+// The source has no retention, so it can also rewrite a key after the backup's grace time.
+func testLateMetadataUnderARetention(p *sitePair) {
+	ctx, graceTime := p.t.Context(), time.Hour
+	putMetadata := func(key, content string, age time.Duration) {
+		_, err := p.main.store.Put(ctx, p.bucket, client.Tile{Key: key, Data: []byte(content), ModifiedAt: time.Now().Add(-age)})
+		requireNoError(p.t, err)
+	}
+	putMetadata("timely.zarr/zarr.json", "first", 3*graceTime)
+	putMetadata("late.zarr/zarr.json", "first", 3*graceTime)
+	p.copyOnce(nil)
+	requireNoError(p.t, p.backup.store.SetBucketSettings(ctx, p.bucket, client.BucketSettings{Retention: new(24 * time.Hour), MetadataGraceTime: &graceTime}))
+	putMetadata("timely.zarr/zarr.json", "second", 5*graceTime/2)
+	p.copyOnce(nil)
+	putMetadata("late.zarr/zarr.json", "second", 3*graceTime/2)
+	p.startFollower(nil)
+	p.waitForBackup("the late overwrite is denied", func(backup status.Backup) bool { return backup.FailedTileCount == 1 })
+	if content, _, err := p.backup.store.Get(ctx, p.bucket, "timely.zarr/zarr.json"); string(content) != "second" {
+		p.t.Fatalf("the backup has %q and %v, expected the second version", content, err)
+	}
+}

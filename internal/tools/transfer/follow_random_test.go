@@ -27,7 +27,8 @@ import (
 //
 //   - The backup has every change before complete_until.
 //   - The deletes that no reset has confirmed never exceed the limit, and a source that has lost tiles causes none.
-//   - The backup catches up once the faults end.
+//   - A slide that the backup reports as complete has the tiles that some marker has completed.
+//   - The backup catches up once the faults end, and its slides then have the states of the source's.
 //   - After a failover, the followers exit and undo no write.
 
 const (
@@ -60,6 +61,8 @@ type followTrial struct {
 	isRacing, isLinkBroken atomic.Bool
 	// isDenyingReads fails each read of a tile.
 	isDenyingReads atomic.Bool
+	// completedVersions has the result of readSlide at each marker.
+	completedVersions sync.Map
 	// stored is the backup's keys at the last check. deletedCounts is those that each partition has lost since the last reset.
 	stored        map[string]bool
 	deletedCounts map[int]int
@@ -141,10 +144,52 @@ func (r *followTrial) changeSource(isRace bool) {
 		r.write(ctx, deletedVersion, marker)
 		r.write(ctx, deletedVersion, keys...)
 	case 3:
-		r.write(ctx, r.version, marker)
+		r.completeSlide(slide)
 	default:
 		r.write(ctx, r.version, keys...)
-		r.write(ctx, r.version, marker)
+		r.completeSlide(slide)
+	}
+}
+
+// readSlide returns the versions of the keys that the marker of slide completes.
+func (r *followTrial) readSlide(target site, slide string) (versions string, err error) {
+	keys := slices.DeleteFunc(slices.Clone(trialSlides[slide]), func(key string) bool { return !isTileOfSlide(key, slide) })
+	for _, result := range target.store.GetBatch(r.t.Context(), r.bucket, keys) {
+		if versions += string(result.Data) + ","; !errors.Is(result.Err, client.ErrNotFound) {
+			err = errors.Join(err, result.Err)
+		}
+	}
+	return slide + " " + versions, err
+}
+
+func (r *followTrial) completeSlide(slide string) {
+	if versions, err := r.readSlide(r.main, slide); err == nil {
+		r.completedVersions.Store(versions, true)
+		r.write(r.t.Context(), r.version, slide+tile.CompletionMarker)
+	}
+}
+
+func (r *followTrial) readStates(target site) map[string]client.SlideState {
+	r.t.Helper()
+	slides, states := slices.Sorted(maps.Keys(trialSlides)), map[string]client.SlideState{}
+	found, err := readSlideStates(r.t.Context(), target.store, r.bucket, slides)
+	requireNoError(r.t, err)
+	for index, slide := range slides {
+		states[slide] = found[index]
+	}
+	return states
+}
+
+func (r *followTrial) checkCompleteSlides() {
+	r.t.Helper()
+	for slide, state := range r.readStates(r.backup) {
+		if !state.IsComplete {
+			continue
+		}
+		versions, err := r.readSlide(r.backup, slide)
+		if _, isKnown := r.completedVersions.Load(versions); !isKnown && err == nil && r.readStates(r.backup)[slide] == state {
+			r.t.Fatalf("the backup has completed %s, which no marker has", versions)
+		}
 	}
 }
 
@@ -209,6 +254,7 @@ func (r *followTrial) checkProperties(backup status.Backup) {
 	r.mayOutlastDelete = func(key string) bool {
 		return backup.Suspension != "" || slices.ContainsFunc(backup.ProtectedDirectories, func(directory string) bool { return strings.HasPrefix(key, directory) })
 	}
+	r.checkCompleteSlides()
 	stored := r.checkBackup(backup.CompleteUntil)
 	keyCounts := map[int]int{}
 	r.mutex.Lock()
@@ -248,6 +294,12 @@ func (r *followTrial) waitUntilMirrored() {
 		r.t.Fatalf("the backup is suspended, because %s", backup.Suspension)
 	} else if backup.Suspension != "" {
 		r.confirmDeletes()
+	}
+	states := r.readStates(r.backup)
+	for slide, expected := range r.readStates(r.main) {
+		if states[slide].IsComplete != expected.IsComplete {
+			r.t.Fatalf("the backup's slide %q is %+v, expected %+v", slide, states[slide], expected)
+		}
 	}
 }
 

@@ -89,7 +89,7 @@ func (f *follower) claimRecord(ctx context.Context) error {
 // the present source for the right one.
 func (f *follower) loadProgress(stored clustermap.FollowerProgress, presentCursor string, isNew, hasTiles bool) error {
 	f.progress, f.scanned, f.incomplete, f.storedStandby = stored, nil, map[string]time.Time{}, nil
-	f.pending, f.protectedRetry, f.pendingHolds, f.pendingRetention = pendingSet{}, protectedRetry{}, nil, nil
+	f.pending, f.protectedRetry, f.pendingHolds, f.pendingRetention = pendingSet{}, protectedRetry{}, map[client.LegalHold]pendingProtection{}, nil
 	f.progress.DiscardedCursor, f.progress.Deletes = "", f.Deletes
 	for _, incomplete := range stored.IncompleteSlides {
 		f.incomplete[incomplete.Slide] = incomplete.ChangedAt

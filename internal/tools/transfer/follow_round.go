@@ -37,17 +37,11 @@ type round struct {
 	*follower
 	roundPlan
 	importer *bucketImporter
-	// events has the last event of each changed slide.
-	events map[string]client.Event
-	// markers is the completion markers in the changed ranges, by slide.
-	markers map[string]s3client.Entry
 	// foundCount is the source's tiles in the changed ranges.
 	foundCount int64
 	later      laterChanges
 
 	mutex sync.Mutex
-	// changedLocalities has those in which the round has written or deleted a tile.
-	changedLocalities map[string]bool
 	// unsettled is the keys that the running pass has passed to bucketImporter.onUnsettled.
 	unsettled map[string]bool
 	// unfinished has the cause for each key of the source that the round leaves pending. overflowCount more did not fit.
@@ -60,9 +54,9 @@ type round struct {
 
 func (f *follower) newRound(ctx context.Context, plan roundPlan) (*round, error) {
 	r := &round{
-		follower: f, roundPlan: plan, events: map[string]client.Event{}, markers: map[string]s3client.Entry{},
-		later:             laterChanges{cursor: f.roundCursor, localities: map[string]bool{}},
-		changedLocalities: map[string]bool{}, unsettled: map[string]bool{}, unfinished: map[string]error{}, protectedDirectories: map[string]bool{},
+		follower: f, roundPlan: plan,
+		later:     laterChanges{cursor: f.roundCursor, localities: map[string]bool{}},
+		unsettled: map[string]bool{}, unfinished: map[string]error{}, protectedDirectories: map[string]bool{},
 	}
 	job := f.BucketImport
 	job.Deletes, job.OverwritesNewer = false, f.progress.Suspension == ""
@@ -71,15 +65,15 @@ func (f *follower) newRound(ctx context.Context, plan roundPlan) (*round, error)
 	}
 	r.importer = newBucketImporter(ctx, f.store, job, progress.Observer{OnProgress: func(progress.Summary) {}, OnFailure: r.addFailure})
 	r.importer.guard, r.importer.maxLaterSize = f, f.store.GetMaxTileSize()
-	r.importer.onCopied = func(copied objectCopy) { r.addToSet(r.changedLocalities, tile.GetLocalityPrefix(copied.listed.Key)) }
-	r.importer.onUnsettled = func(key string) { r.addToSet(r.unsettled, key) }
+	r.importer.markers.acceptsNewer = true
+	r.importer.onUnsettled = r.addUnsettled
 	return r, r.importer.loadPolicy(ctx)
 }
 
-func (r *round) addToSet(set map[string]bool, name string) {
+func (r *round) addUnsettled(key string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	set[name] = true
+	r.unsettled[key] = true
 }
 
 // addFailure takes the destination's key with a deleteError, and otherwise the source's.
@@ -95,7 +89,10 @@ func (r *round) addFailure(key string, err error) {
 	case isDelete && isKeyProtected(err) && (!r.mayHaveStaleHold || !errors.Is(err, client.ErrLegalHold)):
 		r.retainedCount++
 		r.protectedDirectories[max(tile.GetLocalityPrefix(key), r.SourceLocation.Prefix)] = true
-	case errors.Is(err, errNewer) && !errors.Is(err, errDatedAhead): // Only during a suspension, which keeps such tiles.
+	case isKeptAsNewer(err): // Only during a suspension.
+	case errors.Is(err, errStaleMarker):
+		r.Logger.Warn("a marker was left out", "key", key, "error", err)
+	case errors.Is(r.unfinished[key], errOtherPartition): // It is the cause of this failure.
 	case len(r.unfinished) >= r.maxPendingCount && r.unfinished[key] == nil:
 		r.overflowCount++
 	default:
@@ -105,28 +102,34 @@ func (r *round) addFailure(key string, err error) {
 	}
 }
 
-// applyChanges writes the markers last.
+// applyChanges writes the markers last. It looks for that of each slide whose state the changes can affect.
 func (r *round) applyChanges(ctx context.Context) error {
-	changed := r.newRangeSet()
-	for _, change := range r.changes {
-		if !change.IsPurge {
-			r.events[change.Slide] = change.Event
-			changed.addChange(change)
+	changed, slides := r.newRangeSet(), map[string]bool{}
+	addSlides := func(key string) {
+		for _, slide := range listEnclosingSlides(key) {
+			slides[slide] = r.ownsKey(slide)
 		}
 	}
-	for slide, event := range r.events {
-		if event == client.EventCompleted {
-			changed.addKey(slide + tile.CompletionMarker)
+	for _, change := range r.changes {
+		if !change.IsPurge {
+			changed.addChange(change)
+			addSlides(max(change.Slide, r.SourceLocation.Prefix))
 		}
 	}
 	for _, key := range r.retriedKeys {
 		changed.addKey(key)
+		addSlides(key)
 	}
-	if err := r.mirrorRanges(ctx, changed.ranges, func(slide string, marker s3client.Entry) { r.markers[slide] = marker }); err != nil {
+	for slide, isOwn := range slides {
+		if isOwn {
+			changed.addKey(slide + tile.CompletionMarker)
+		}
+	}
+	if err := r.mirrorRanges(ctx, changed.ranges, r.importer.queueMarker); err != nil {
 		return err
 	}
-	r.foundCount = r.importer.Summary.FoundCount + int64(len(r.markers))
-	err := r.completeSlides(ctx)
+	r.foundCount = r.importer.Summary.FoundCount + int64(len(r.importer.markers.markers))
+	err := r.importer.copyMarkers(ctx, r)
 	r.failUnsettled()
 	return err
 }
@@ -166,5 +169,3 @@ func (r *round) copyRanges(ctx context.Context, ranges []tile.SlideRange, listed
 		return r.importer.listChangedObjects(ctx, slices.Clone(ranges), listed)
 	}, addMarker)
 }
-
-func ignoreMarker(string, s3client.Entry) {}

@@ -39,6 +39,8 @@ var followTests = map[string]func(*sitePair){
 	"rename": testRenameDuringARound, "foreign": testPartitionsShareASlide, "quota": testDeletesFreeTheQuota, "denied": testDeniedDeleteIsRetried,
 	"retention": testRetentionFollowsEarlierChanges, "hold-again": testHoldIsSetAgain, "revoked": testSecondFailoverKeepsARevocation,
 	"recovered": testSourceIsReplacedAfterARecovery, "numbered": testNumberedDirectoriesUnderAPrefix, "imported": testImportedTilesAreCurrent,
+	"states": testImportKeepsStates, "mixed": testImportCompletesNoMixedSlide, "export": testExportKeepsStates, "retained-states": testStatesUnderARetention,
+	"late-metadata": testLateMetadataUnderARetention, "late-change": testSlideChangesDuringItsRound, "multipart": testMultipartObjectUnderARetention,
 	"release": testDeleteWaitsForItsRelease, "suspended": testSuspensionCopiesRevocations,
 }
 

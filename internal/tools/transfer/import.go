@@ -28,6 +28,11 @@ type sourceFile struct {
 	record *manifestRecord
 }
 
+// isStaleMarker reports whether the file is the marker of a slide that was not complete at its export.
+func (f *sourceFile) isStaleMarker() bool {
+	return f.record != nil && f.record.CompletesNoSlide && tile.IsCompletionMarker(f.key)
+}
+
 // verifyContent checks the file against its record, if it has one, and returns the attributes of its tile.
 func (f *sourceFile) verifyContent(computeMD5 func() [md5.Size]byte) (client.Attributes, error) {
 	if f.record == nil {
@@ -79,17 +84,25 @@ func importDirectory(ctx context.Context, store Store, inputDirectory string, de
 	if err != nil {
 		return i.Summary, err
 	}
-	err = markers.flushMarkers(func(files []sourceFile) error {
-		return i.runUploads(ctx, func(ctx context.Context) {
+	for _, slides := range markers.listGroups() {
+		var files []sourceFile
+		for _, slide := range slides {
+			if file := markers.markers[slide]; markers.hasFailure(slide) {
+				i.AddProgress(1, 0, 0)
+				i.AddFailure(file.path, errIncompleteSlide)
+			} else {
+				files = append(files, file)
+			}
+		}
+		if err := i.runUploads(ctx, func(ctx context.Context) {
 			for _, file := range files {
 				i.addFile(ctx, file)
 			}
-		})
-	}, func(file sourceFile) {
-		i.AddProgress(1, 0, 0)
-		i.AddFailure(file.path, errIncompleteSlide)
-	})
-	return i.Summary, err
+		}); err != nil {
+			return i.Summary, err
+		}
+	}
+	return i.Summary, nil
 }
 
 // runUploads returns once the files that addFiles has added are stored.
@@ -210,7 +223,7 @@ func (i *importer) uploadBatch(ctx context.Context, files []sourceFile, byteCoun
 	}
 	buffer, tiles, errs := *pooled, make([]client.Tile, len(files)), make([]error, len(files))
 	for index, file := range files {
-		tiles[index] = client.Tile{Key: file.key, Data: buffer[: file.size : file.size+1]}
+		tiles[index] = client.Tile{Key: file.key, Data: buffer[: file.size : file.size+1], CompletesNoSlide: file.isStaleMarker()}
 		buffer = buffer[file.size+1:]
 	}
 	sourcefile.RunConcurrently(len(files), func(index int) {

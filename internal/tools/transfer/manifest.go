@@ -53,6 +53,8 @@ type manifestRecord struct {
 	MD5 string `json:"md5,omitempty"`
 	// FileMD5 is the digest of the file, which differs from MD5 for a multipart object. Earlier releases omit it.
 	FileMD5 string `json:"file_md5,omitempty"`
+	// CompletesNoSlide is set for the marker of a slide that was not complete. Earlier releases ignore it.
+	CompletesNoSlide bool `json:"completes_no_slide,omitempty"`
 }
 
 func newManifestRecord(file exportedFile, info *client.Info, fileMD5 [md5.Size]byte) manifestRecord {

@@ -20,6 +20,8 @@ func getDescriptorKey(slide string) (key string, isDeepZoom bool) {
 	return name + tile.DeepZoomExtension, isDeepZoom
 }
 
+func isZarr(slide string) bool { return strings.Contains(strings.ToLower(slide), ".zarr/") }
+
 // listEnclosingSlides returns each directory whose marker must not outlast key: those from its own up to its locality or
 // the outermost Zarr, and the slide of a descriptor.
 func listEnclosingSlides(key string) (slides []string) {
@@ -39,6 +41,10 @@ type markerQueue[Marker any] struct {
 	markers map[string]Marker
 	// failedDirectories has the directory of each failure, and that of the slide of a failed descriptor.
 	failedDirectories map[string]bool
+	// acceptsNewer means that a newer tile of the destination is no failure.
+	acceptsNewer bool
+	// sortedFailures is the keys of failedDirectories, unless it is shorter.
+	sortedFailures []string
 }
 
 func newMarkerQueue[Marker any]() *markerQueue[Marker] {
@@ -49,7 +55,7 @@ func newMarkerQueue[Marker any]() *markerQueue[Marker] {
 func (q *markerQueue[Marker]) recordFailures(observer progress.Observer) progress.Observer {
 	reportFailure := observer.OnFailure
 	observer.OnFailure = func(name string, err error) {
-		if _, isDelete := errors.AsType[deleteError](err); !isDelete && !errors.Is(err, errNewer) {
+		if _, isDelete := errors.AsType[deleteError](err); !isDelete && !errors.Is(err, errStaleMarker) && (!q.acceptsNewer || !isKeptAsNewer(err)) {
 			directory, _ := path.Split(name)
 			if slide, isDescriptor := strings.CutSuffix(name, tile.DeepZoomExtension); isDescriptor {
 				directory = slide + tile.DeepZoomSuffix
@@ -61,27 +67,26 @@ func (q *markerQueue[Marker]) recordFailures(observer progress.Observer) progres
 	return observer
 }
 
-// flushMarkers passes the markers to write in groups, the innermost slides first. It passes those of the slides with a
-// failure to reject instead. No other copy may be running.
-func (q *markerQueue[Marker]) flushMarkers(write func([]Marker) error, reject func(Marker)) error {
+// hasFailure reports whether a tile of slide has failed. No copy may be running.
+func (q *markerQueue[Marker]) hasFailure(slide string) bool {
+	if len(q.sortedFailures) < len(q.failedDirectories) {
+		q.sortedFailures = slices.Sorted(maps.Keys(q.failedDirectories))
+	}
+	index, _ := slices.BinarySearch(q.sortedFailures, slide)
+	return index < len(q.sortedFailures) && strings.HasPrefix(q.sortedFailures[index], slide)
+}
+
+// listGroups returns the slides of the markers in groups, the innermost first. Each group must be written before the next.
+func (q *markerQueue[Marker]) listGroups() [][]string {
 	slides := tile.SlideSet{}
 	for slide := range q.markers {
 		slides.AddSlide(slide)
 	}
-	defer clear(q.markers)
-	for _, names := range slides.ListMarkers() {
-		failed, accepted := slices.Sorted(maps.Keys(q.failedDirectories)), []Marker(nil)
-		for _, name := range names {
-			slide := strings.TrimSuffix(name, tile.CompletionMarker)
-			if index, _ := slices.BinarySearch(failed, slide); index < len(failed) && strings.HasPrefix(failed[index], slide) {
-				reject(q.markers[slide])
-			} else {
-				accepted = append(accepted, q.markers[slide])
-			}
-		}
-		if err := write(accepted); err != nil {
-			return err
+	groups := slides.ListMarkers()
+	for _, group := range groups {
+		for index, name := range group {
+			group[index] = strings.TrimSuffix(name, tile.CompletionMarker)
 		}
 	}
-	return nil
+	return groups
 }

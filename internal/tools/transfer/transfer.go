@@ -25,6 +25,7 @@ const (
 // Store is the part of client.Client that a transfer uses.
 type Store interface {
 	Lister
+	SlideReader
 	CreateBucket(ctx context.Context, name string) error
 	GetBucket(ctx context.Context, name string) (client.Bucket, error)
 	GetMaxTileSize() int

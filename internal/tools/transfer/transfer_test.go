@@ -43,6 +43,11 @@ func newMemoryStore(contents map[string]string) *memoryStore {
 	return store
 }
 
+// ReadChanges fails as below feature level 3.
+func (s *memoryStore) ReadChanges(context.Context, string, client.ChangeOptions) (client.ChangePage, error) {
+	return client.ChangePage{}, client.ErrInvalid
+}
+
 func (s *memoryStore) GetMaxTileSize() int { return testMaxTileSize }
 
 func (s *memoryStore) GetMaxObjectSize() int { return testMaxTileSize }
