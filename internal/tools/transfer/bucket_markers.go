@@ -66,7 +66,7 @@ func (i *bucketImporter) copyRelatedKeys(ctx context.Context, slides []string) e
 		return nil
 	}
 	for _, slide := range slides {
-		descriptor, isDeepZoom := getDescriptorKey(slide)
+		descriptor, isDeepZoom := tile.GetDescriptorKey(slide)
 		if !isDeepZoom || !tile.Scope(i.SourceLocation.Prefix).Contains(descriptor) {
 			continue
 		}

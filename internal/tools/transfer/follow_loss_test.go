@@ -66,7 +66,7 @@ func (l *siteLoad) write(ctx context.Context, version int, keys ...string) (isAc
 }
 
 func listSlideKeys(slide string) []string {
-	descriptor, _ := getDescriptorKey(slide)
+	descriptor, _ := tile.GetDescriptorKey(slide)
 	return append(formatKeys(slide+"17/%02d_0.jpeg", loadBatchCount*loadBatchSize), descriptor)
 }
 

@@ -63,7 +63,7 @@ func (r *round) copyRelatedKeys(ctx context.Context, slides []string) error {
 // listParts returns the descriptor of a Deep Zoom slide, and the named directories of a Zarr.
 func (r *round) listParts(ctx context.Context, slide string) ([]tile.SlideRange, error) {
 	parts := r.newRangeSet()
-	if descriptor, isDeepZoom := getDescriptorKey(slide); isDeepZoom {
+	if descriptor, isDeepZoom := tile.GetDescriptorKey(slide); isDeepZoom {
 		parts.addKey(descriptor)
 	}
 	if !isZarr(slide) {

@@ -15,11 +15,6 @@ import (
 
 var errIncompleteSlide = errors.New("it would complete a slide of which another tile was not imported")
 
-func getDescriptorKey(slide string) (key string, isDeepZoom bool) {
-	name, isDeepZoom := strings.CutSuffix(slide, tile.DeepZoomSuffix)
-	return name + tile.DeepZoomExtension, isDeepZoom
-}
-
 func isZarr(slide string) bool { return strings.Contains(strings.ToLower(slide), ".zarr/") }
 
 // listEnclosingSlides returns each directory whose marker must not outlast key: those from its own up to its locality or
