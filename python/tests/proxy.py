@@ -28,11 +28,13 @@ class Exchange:
             gateway.request(self.method, self.target, self.body, self.headers)
             response = gateway.getresponse()
             headers = {name: value for name in ("Content-Range", "ETag") if (value := response.getheader(name))}
+            if self.method == "HEAD":
+                headers["Content-Length"] = response.getheader("Content-Length", "0")
             return encode_response(response.status, response.read(), headers)
 
 
 def encode_response(status: int, body: bytes, headers: dict[str, str] | None = None) -> bytes:
-    fields = {"Connection": "close", **(headers or {}), "Content-Length": len(body)}
+    fields = {"Connection": "close", "Content-Length": len(body), **(headers or {})}
     lines = "".join(f"{name}: {value}\r\n" for name, value in fields.items())
     return f"HTTP/1.1 {status} Status\r\n{lines}\r\n".encode() + body
 

@@ -4,6 +4,7 @@ import json
 import os
 import pickle
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import chain, islice, repeat
 from pathlib import Path
@@ -474,6 +475,22 @@ def test_overfit_batches_is_refused(dataset: ShuffledTiles, tmp_path: Path) -> N
     module = RecordingModule(partial(DataLoader, dataset, batch_size=None))
     create_trainer(tmp_path, overfit_batches=2).fit(module)
     assert module.batches == 3 * list_consecutive_batches(dataset, 2)
+
+
+class ThreadedWrapper:
+    def __init__(self, loader: TileLoader) -> None:
+        self.loaders = [loader]
+
+    def __iter__(self) -> Iterator[Any]:
+        with ThreadPoolExecutor(1) as pool:
+            batches = pool.submit(list, self.loaders[0]).result()
+        return iter(batches)
+
+
+def test_loader_that_a_wrapper_reads_in_another_thread_is_refused(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    wrapper: Any = ThreadedWrapper(TileLoader(dataset))
+    with pytest.raises(RuntimeError, match="another iterable wraps"):
+        create_trainer(tmp_path).fit(RecordingModule(lambda: wrapper))
 
 
 def test_wrapped_loader_is_refused(dataset: ShuffledTiles, tmp_path: Path) -> None:

@@ -2,7 +2,7 @@
 
 import struct
 import tarfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 import google_crc32c
@@ -46,6 +46,9 @@ class Tile:
         return Tile, (self.key, self.data, self._records)
 
 
+_Verifier = Callable[[Tile], None] | None
+
+
 def _parse_records(records: bytes) -> Iterator[tuple[str, str]]:
     offset = 0
     while offset < len(records):
@@ -58,7 +61,7 @@ def _parse_records(records: bytes) -> Iterator[tuple[str, str]]:
         offset = end
 
 
-def _parse_members(buffer: bytes, tiles: list[Tile]) -> tuple[int, int]:
+def _parse_members(buffer: bytes, tiles: list[Tile], verify_large_object: _Verifier = None) -> tuple[int, int]:
     """Append the complete members of `buffer` to `tiles`. Return their size, and the least size of the next member."""
     offset, buffer_size = 0, len(buffer)
     compute_checksum, unpack_start, unpack_header = google_crc32c.value, _MEMBER_START.unpack_from, _HEADER.unpack_from
@@ -80,19 +83,25 @@ def _parse_members(buffer: bytes, tiles: list[Tile]) -> tuple[int, int]:
         key = name.partition(b"\0")[0].decode()
         if b" path=" in records:
             key = dict(_parse_records(records)).get("path", key)
-        # The member of a large object has no checksum record.
-        is_corrupt = b"%08x" % compute_checksum(data) != checksum and records.startswith(_CHECKSUM_RECORD)
-        if is_corrupt or member_end <= offset:
+        tile, has_checksum = Tile(key, data, records), records.startswith(_CHECKSUM_RECORD)
+        if (has_checksum and b"%08x" % compute_checksum(data) != checksum) or member_end <= offset:
             raise RetryableError(f"the content of {key!r} does not match its CRC32C")
-        tiles.append(Tile(key, data, records))
+        if verify_large_object and not has_checksum:
+            verify_large_object(tile)
+        tiles.append(tile)
         offset = member_end
     return offset, _MIN_MEMBER_SIZE
 
 
-def parse_archive(chunks: Iterable[bytes], tiles: list[Tile] | None = None) -> list[Tile]:
+def parse_archive(
+    chunks: Iterable[bytes],
+    tiles: list[Tile] | None = None,
+    verify_large_object: _Verifier = None,
+) -> list[Tile]:
     """Return the members of a complete archive, after verifying each checksum and the end marker.
 
-    They are appended to `tiles`, which thus keeps the first members after an error.
+    They are appended to `tiles`, which thus keeps the first members after an error. The member of a large object has
+    no checksum, and is passed to `verify_large_object` first.
     """
     tiles = [] if tiles is None else tiles
     pending: list[bytes] = []
@@ -104,7 +113,7 @@ def parse_archive(chunks: Iterable[bytes], tiles: list[Tile] | None = None) -> l
             continue
         buffer = b"".join(pending)  # This does not copy a single chunk.
         try:
-            parsed_size, next_size = _parse_members(buffer, tiles)
+            parsed_size, next_size = _parse_members(buffer, tiles, verify_large_object)
         except (ValueError, struct.error) as error:
             raise RetryableError(f"the archive is malformed after {len(tiles)} members: {error}") from error
         pending = [buffer[parsed_size:]] if parsed_size < len(buffer) else []

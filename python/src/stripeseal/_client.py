@@ -147,7 +147,8 @@ class Client:
 
     def get(self, key: str) -> bytes:
         """Return the content of one tile, or raise NotFoundError."""
-        return self._transport.send_request(Request("GET", self._get_path(key), slide_key=key), verify_content)
+        request = Request("GET", self._get_path(key), slide_key=key)
+        return self._transport.send_request(request, partial(verify_content, self._transport, request.path))
 
     def get_range(self, key: str, start: int, end: int | None = None) -> bytes:
         """Return content[start:end], or raise NotFoundError. A negative `start` without `end` selects a suffix."""

@@ -5,6 +5,7 @@ loader. A callback moves it when a step ends, and raises before a step whose bat
 """
 
 import inspect
+import threading
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -13,6 +14,7 @@ from importlib import import_module
 from typing import Any
 
 from stripeseal._lightning_caller import LightningCaller, find_lightning_caller
+from stripeseal._references import list_referenced
 from stripeseal._versions import check_version, is_version_supported
 from stripeseal.torch import TileLoader
 
@@ -24,6 +26,10 @@ _STATE_KEYS = {"index", "epoch", "batch_index", "buffer_size"}
 _MISSING_CALLBACK_MESSAGE = (
     "the Trainer lacks the callback that keeps the position of a TileLoader; install the stripeseal package with pip, "
     "so that Lightning finds its entry points, and keep TileLoaderCallback in trainer.callbacks"
+)
+_WRAPPER_MESSAGE = (
+    "another iterable wraps the training TileLoader, so its trained batches are unknown; give Lightning "
+    "the TileLoader itself, and transform batches in collate or on_before_batch_transfer"
 )
 
 
@@ -39,10 +45,7 @@ def create_iterator(loader: TileLoader, caller: LightningCaller) -> Iterator[Any
     if trainer.training and is_training_loader:
         return _create_training_iterator(loader, caller)
     if trainer.training and loader not in _list_tile_loaders(caller.package, trainer.val_dataloaders):
-        raise RuntimeError(
-            "another iterable wraps the training TileLoader, so its trained batches are unknown; give Lightning "
-            "the TileLoader itself, and transform batches in collate or on_before_batch_transfer"
-        )
+        raise RuntimeError(_WRAPPER_MESSAGE)
     return loader._read_batches(loader.epoch, 0)
 
 
@@ -159,6 +162,8 @@ class _TileLoaderCallback:
         self._is_resuming = False
         self._is_in_step = False
         self._takes_dataloader_iter = False
+        # The TileLoaders that other training loaders hold.
+        self._wrapped_loaders: list[TileLoader] = []
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _create_callback, (self._package,)
@@ -193,6 +198,10 @@ class _TileLoaderCallback:
 
     def on_train_batch_start(self, trainer: Any, *_arguments: Any) -> None:
         self._is_in_step, self._is_resuming = True, False
+        for loader in self._wrapped_loaders:
+            # A wrapper's thread has no Trainer on its stack, and an error in it could leave the Trainer waiting.
+            if loader._position_source == "iteration" and loader._iteration_thread_id != threading.get_ident():
+                raise RuntimeError(_WRAPPER_MESSAGE)
         if not self._takes_dataloader_iter:
             for queue in self._queues.values():
                 # Lightning fetches one batch ahead if the epoch has no length.
@@ -223,6 +232,8 @@ class _TileLoaderCallback:
     def _attach_loaders(self, trainer: Any) -> None:
         """Give each new training loader the position of the loader that it replaces."""
         loaders = list(dict.fromkeys(_list_tile_loaders(self._package, trainer.train_dataloader)))
+        training_loaders = _list_loaders(self._package, trainer.train_dataloader)
+        self._wrapped_loaders = [held for held in list_referenced(training_loaders, TileLoader) if held not in loaders]
         if loaders:
             self._precede_other_callbacks(trainer)
             self._check_trainer(trainer)

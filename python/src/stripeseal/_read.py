@@ -1,6 +1,5 @@
 """Read requests, and the checks of their responses."""
 
-import hashlib
 import json
 import operator
 import re
@@ -10,6 +9,7 @@ from urllib3 import BaseHTTPResponse
 
 from stripeseal._archive import Tile, parse_archive
 from stripeseal._errors import RetryableError, UnavailableError
+from stripeseal._etag import verify_etag
 from stripeseal._leaders import find_common_key
 from stripeseal._transport import Request, Retries, Transport
 
@@ -20,11 +20,8 @@ _MIN_RETRY_KEY_COUNT = 16
 _MAX_CHUNK_SIZE = 4 << 20
 
 
-def verify_content(response: BaseHTTPResponse) -> bytes:
-    # The ETag of a multipart object has a part count, and is not the MD5 of its content.
-    etag = response.headers.get("ETag", "").strip('"')
-    if "-" not in etag and hashlib.md5(response.data, usedforsecurity=False).hexdigest() != etag:
-        raise RetryableError("the content does not match its ETag")
+def verify_content(transport: Transport, path: str, response: BaseHTTPResponse) -> bytes:
+    verify_etag(transport, path, response.data, response.headers.get("ETag", "").strip('"'))
     if not response.data and not response.headers.get("Content-Length"):
         raise RetryableError("the response ends within its headers")
     return response.data
@@ -49,7 +46,7 @@ def read_range(transport: Transport, path: str, start: int, end: int | None) -> 
         if response.status == 416 or start == end:
             return b""
         if response.status != 206:
-            return verify_content(response)[start:end]
+            return verify_content(transport, path, response)[start:end]
         actual_start, actual_end, size = _parse_content_range(response)
         if (actual_start, actual_end) != slice(start, end).indices(size)[:2]:
             raise RetryableError(f"the response has the bytes {actual_start}:{actual_end}, expected {start}:{end}")
@@ -66,7 +63,9 @@ def read_size(transport: Transport, path: str) -> int:
     def parse_size(response: BaseHTTPResponse) -> int:
         if response.status == 416:
             return 0
-        return _parse_content_range(response)[2] if response.status == 206 else len(verify_content(response))
+        if response.status == 206:
+            return _parse_content_range(response)[2]
+        return len(verify_content(transport, path, response))
 
     # The response to a HEAD has no body that tells a missing key from a missing bucket.
     request = Request("GET", path, headers={"Range": "bytes=0-0"}, accepted_statuses=[416])
@@ -89,7 +88,7 @@ def read_tiles(transport: Transport, bucket: str, keys: list[str], skip_missing:
         )
         received: list[Tile] = []
         try:
-            decode = partial(_decode_tiles, requested, skip_missing, received)
+            decode = partial(_decode_tiles, transport, bucket, requested, skip_missing, received)
             transport.send_attempt(retries.choose_endpoint(request.slide_key), request, decode)
             answered_count = len(requested)
             retries.restart_timeout()
@@ -108,8 +107,18 @@ def read_tiles(transport: Transport, bucket: str, keys: list[str], skip_missing:
     return tiles
 
 
-def _decode_tiles(keys: list[str], skip_missing: bool, tiles: list[Tile], response: BaseHTTPResponse) -> None:
-    parse_archive(response.stream(_MAX_CHUNK_SIZE, decode_content=False), tiles)
+def _decode_tiles(
+    transport: Transport,
+    bucket: str,
+    keys: list[str],
+    skip_missing: bool,
+    tiles: list[Tile],
+    response: BaseHTTPResponse,
+) -> None:
+    def verify_large_object(tile: Tile) -> None:
+        verify_etag(transport, f"/{bucket}/{tile.key}", tile.data, tile.attributes.get("etag", ""))
+
+    parse_archive(response.stream(_MAX_CHUNK_SIZE, decode_content=False), tiles, verify_large_object)
     names, remaining = [tile.key for tile in tiles], iter(keys)
     if names != keys and not (skip_missing and all(name in remaining for name in names)):
         raise RetryableError("the members of the archive are not the requested keys")

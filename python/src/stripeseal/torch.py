@@ -2,6 +2,7 @@
 
 import copy
 import os
+import threading
 from collections.abc import Callable, Iterator, Mapping
 from contextvars import ContextVar
 from itertools import chain, islice
@@ -207,6 +208,7 @@ class TileLoader(DataLoader[Any]):
         self.batch_index = 0
         self._position = Position()
         self._position_source: _PositionSource = None
+        self._iteration_thread_id = 0  # That of the last iteration which has moved the position.
         self._iterator_count = 0
         self._batch_count = 0  # len(dataset) at the start of the last iteration. That call plans a whole epoch.
 
@@ -252,7 +254,7 @@ class TileLoader(DataLoader[Any]):
 
     def _consume_batches(self) -> Iterator[Any]:
         """Yield the rest of the current epoch, and move the position past each batch."""
-        position = self._get_position()
+        position, self._iteration_thread_id = self._get_position(), threading.get_ident()
         for batch in self._read_batches(*position):
             # A caller that takes exactly len(self) batches never resumes the generator after the last one.
             position = self._get_next_position(*position)
