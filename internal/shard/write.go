@@ -96,7 +96,7 @@ func (w *tileWriter) runStages(
 	} else if earlier != nil {
 		return *earlier, nil
 	}
-	if err := checkQuota(sender.clusterMap, request.Bucket, write.PutKeys); err != nil {
+	if err := checkQuota(sender.clusterMap, request); err != nil {
 		return none, err
 	}
 	if err := w.admitWrite(sender, request, write); err != nil {
@@ -185,6 +185,9 @@ func validateWrite(request *protocol.WriteRequest, maxTileSize, maxBytes int) er
 			return protocol.NewError(protocol.StatusInvalid, "key of mutation %d is not valid UTF-8", index)
 		case len(mutation.Data) > maxTileSize:
 			return protocol.NewError(protocol.StatusInvalid, "tile of %d bytes exceeds the limit of %d", len(mutation.Data), maxTileSize)
+		// No quota counts the record of an upload.
+		case len(mutation.Data) > 0 && tile.IsInternalBucket(request.Bucket) && !tile.IsObjectContent(request.Bucket, mutation.Key):
+			return protocol.NewError(protocol.StatusInvalid, "mutation %d is the record of an upload or a part, and has %d bytes of content, expected 0", index, len(mutation.Data))
 		case mutation.Kind == protocol.MutationPut && wire.Checksum(mutation.Data) != mutation.Info.Checksum:
 			return protocol.NewError(protocol.StatusInvalid, "content of mutation %d does not match its checksum", index)
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
@@ -125,6 +126,25 @@ func TestQuotaStopsAndResumesPuts(t *testing.T) {
 		requireRefusal()
 		r.Require(errors.Join(r.setTileQuota(background, 2*quota), putTile(quota+1)))
 		r.verifyCluster()
+	})
+}
+
+func TestQuotaStopsEveryWriteThatStoresAnything(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 2}, func(r *trial) {
+		const key = "slide/0"
+		owner := r.observer.client
+		id, _, err := uploadParts(background, owner, key)
+		r.Require(errors.Join(err, r.observer.putTiles(background, r.newTile(key, 100))))
+		record := client.Tile{Key: tile.NewUploadKey(key, strings.Repeat("a", tile.UploadIDLength)), Data: []byte("uncounted")}
+		r.requireErrorIs("Put of a record with content", getError(owner.Put(background, simcluster.Bucket+tile.UploadsSuffix, record)), client.ErrInvalid)
+		r.Require(r.setTileQuota(background, 1))
+		r.Sleep(maxQuotaDelay)
+		r.requireErrorIs("CreateUpload", getError(owner.CreateUpload(background, simcluster.Bucket, key, client.Attributes{})), client.ErrQuotaExceeded)
+		r.requireErrorIs("UploadPart without content", getError(owner.UploadPart(background, simcluster.Bucket, id, 1, newObject(key, nil))), client.ErrQuotaExceeded)
+		_, err = owner.SetAttributes(background, simcluster.Bucket, key, client.Attributes{ContentType: "new"}, client.Condition{})
+		r.requireErrorIs("SetAttributes", err, client.ErrQuotaExceeded)
+		r.Require(owner.AbortUpload(background, simcluster.Bucket, key, id))
 	})
 }
 
