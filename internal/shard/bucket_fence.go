@@ -62,15 +62,24 @@ func (w *tileWriter) getFencedMap(sender caller, request *protocol.FenceBucketRe
 }
 
 // checkBucketExists returns ErrWrongShard, which makes the sender refresh its map, if a current map lacks bucket.
-// Without the control group it returns nil: this node may only have missed the creation, and a deleted bucket is empty.
+// Without the control group this node may have missed the creation instead, which only the bucket's tiles can show.
 func checkBucketExists(term *leadership.Term, clusterMap *clustermap.Map, bucket string) error {
 	if !mayBeDeleted(clusterMap, bucket) {
 		return nil
 	}
-	if current, err := term.RefreshMap(); err == nil && !current.HasBucket(bucket) {
-		return codec.ErrWrongShard
+	current, err := term.RefreshMap()
+	if err == nil {
+		if !current.HasBucket(bucket) {
+			return codec.ErrWrongShard
+		}
+		return nil
 	}
-	return nil
+	term.State.RLock()
+	defer term.State.RUnlock()
+	if term.State.GetBucketUsage(bucket).TileCount > 0 {
+		return nil
+	}
+	return protocol.NewError(protocol.StatusUnavailable, "shard %d cannot confirm that bucket %q exists: %v", term.ID, bucket, err)
 }
 
 // mayBeDeleted is true from the fence of a deletion on. The internal buckets stay accessible for their cleanup.

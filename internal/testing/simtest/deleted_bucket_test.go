@@ -2,6 +2,8 @@ package simtest
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,6 +37,38 @@ func TestStaleClientLearnsOfTheDeletionOfABucket(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLeaderWithoutTheControlGroupDoesNotAnswerForADeletedBucket(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 12, ShardCount: 12}, func(r *trial) {
+		stale := r.dialWriter("writer:1")
+		r.Require(r.observer.client.DeleteBucket(background, scratchBucket))
+		r.Sleep(time.Second)
+		clusterMap := r.Machines[0].Node.Agent.GetMap()
+		var stopped []*simcluster.Machine
+		for _, machine := range r.Machines {
+			if len(stopped) < 3 && slices.Contains(clusterMap.Control.Nodes, machine.Node.Identity.NodeID) {
+				stopped = append(stopped, machine)
+			}
+		}
+		for _, machine := range stopped {
+			machine.Kill()
+		}
+		var calls []func()
+		for index := range 24 {
+			key := fmt.Sprintf("slide-%d/0", index)
+			calls = append(calls, func() {
+				for _, err := range []error{getError(stale.Head(background, scratchBucket, key)), stale.Delete(background, scratchBucket, key)} {
+					if !errors.Is(err, client.ErrNoSuchBucket) && !client.IsTransient(err) {
+						r.Fatalf("a call for %q returned %v, expected ErrNoSuchBucket or a refusal", key, err)
+					}
+				}
+			})
+		}
+		r.runParallel(calls...)
+		startIfStopped(stopped...)
+	})
 }
 
 func (r *trial) waitUntilScratchBucketIsClosed() {

@@ -6,7 +6,13 @@
 - **Fix:** if a leader's map lacks the bucket or has it closed, it refreshes the map for reads, listings and deletes too, and answers "wrong shard" if the bucket is gone. Earlier clients understand that.
 - **Test:** `TestStaleClientLearnsOfTheDeletionOfABucket`.
 - **Cost:** two map lookups for each request.
-- **Not covered:** a leader that cannot reach the control group answers as for an empty bucket, after the refresh has failed.
+
+## Without the control group
+
+- **How it showed:** after a failed refresh, the leader answered as for an empty bucket, because it might only have missed the creation.
+- **Fix:** it answers only if it holds a tile of the bucket, which a deleted one has not. Otherwise the call gets `ErrUnavailable`.
+- **Test:** `TestLeaderWithoutTheControlGroupDoesNotAnswerForADeletedBucket`.
+- **Cost:** a leader that has missed a bucket's creation, and holds none of its tiles, refuses its reads too until it reaches the control group. It refused its puts already.
 
 ## An abandoned deletion refused puts for 15 s
 
