@@ -5,6 +5,7 @@ The arguments are a directory for files, and the Python that has pyarrow. AWS_EN
 
 import concurrent.futures
 import contextlib
+import http.client
 import os
 import select
 import socket
@@ -146,6 +147,27 @@ def check_forked_workers() -> None:
         assert read_tile(key) == expected, f"{key}: the last of {operations} had no effect"
 
 
+def check_resent_presigned_put() -> None:
+    key = "presigned/tile"
+    url = urllib.parse.urlsplit(STORE.generate_presigned_url("put_object", {"Bucket": BUCKET, "Key": key}))
+
+    def send_put(reads_response: bool) -> int:
+        with contextlib.closing(http.client.HTTPConnection(url.netloc)) as connection:
+            connection.request("PUT", f"{url.path}?{url.query}", CONTENT)
+            if reads_response:
+                return connection.getresponse().status
+            select.select([connection.sock], [], [])  # A close with unread input resets the connection.
+            return 0
+
+    for _ in range(20):
+        assert send_put(reads_response=True) == 200, f"{key}: a second use of the URL has failed"
+        write_tile(key, None)
+    send_put(reads_response=False)
+    write_tile(key, None)
+    assert send_put(reads_response=True) == 500 and read_tile(key) is None, f"{key}: a copy has undone a delete"
+    assert send_put(reads_response=True) == 200 and read_tile(key) == CONTENT, f"{key}: a retry has failed"
+
+
 def main() -> None:
     SOURCE.write_bytes(CONTENT)
     STORE.create_bucket(Bucket=BUCKET)
@@ -158,6 +180,7 @@ def main() -> None:
             for operation in ("put", "delete")
         ]
         check_forked_workers()
+        check_resent_presigned_put()
         failures = [repr(check.exception()) for check in checks if check.exception() is not None]
     assert not failures, "\n".join(failures)
     for item in STORE.list_objects_v2(Bucket=BUCKET)["Contents"]:

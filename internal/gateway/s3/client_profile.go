@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,6 +19,14 @@ type retryProfile struct {
 	// proxiedRetryDelay applies behind a proxy, which may open a connection for each request. Both are 0 for a client that
 	// needs many seconds for all its attempts.
 	retryDelay, proxiedRetryDelay time.Duration
+	// needsFailure means that a response counts as delivered unless its connection has failed.
+	needsFailure bool
+}
+
+// newPresignedProfile describes a proxy or a browser that resends a presigned request once. The holder of the URL may also
+// use it again, without any retry of its own.
+func newPresignedProfile(signatureHash uint32) *retryProfile {
+	return &retryProfile{product: strconv.FormatUint(uint64(signatureHash), 10), maxAttemptCount: 2, needsFailure: true}
 }
 
 // unmarkedProfiles are the clients that do not number their attempts.

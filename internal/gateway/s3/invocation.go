@@ -42,6 +42,9 @@ func (r *request) identifyWrite() error {
 	// Without an ID, two calls in one second can have the same bytes. Behind a proxy, the second is more likely a copy.
 	isProxied := !r.exchange.Request.Header.IsHTTP11() || r.Headers.Has("via") || r.Headers.Has("x-forwarded-for")
 	current.isSignatureUnique = isProxied && current.signedAt != 0
+	if profile == nil && !r.authorization.ExpiresAt.IsZero() {
+		profile = newPresignedProfile(r.authorization.HashSignature())
+	}
 	if profile == nil {
 		return nil
 	}
@@ -56,7 +59,7 @@ func (r *request) identifyWrite() error {
 		}
 		sdkID, current.isRetry = profile.product, false
 	}
-	response := r.server.responses.add(&r.connection.socket, retryDelay)
+	response := r.server.responses.add(&loggedResponse{socket: &r.connection.socket, retryDelay: retryDelay, needsFailure: profile.needsFailure})
 	r.connection.lastResponse.Store(response)
 	current.digest = protocol.RequestDigest{
 		Hash: r.deriveInvocationID(sdkID).GetShortID(), MaxAttemptCount: profile.maxAttemptCount,

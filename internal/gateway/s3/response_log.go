@@ -16,6 +16,8 @@ const (
 	retryTransitTime = 5 * time.Second
 	// maxEndedResponseCount bounds the memory of a responseLog, which drops the oldest.
 	maxEndedResponseCount = 1 << 16
+	// maxDeliveryWait covers a commit and a delayed acknowledgement, and is below the timeout of a leader's query.
+	maxDeliveryWait, deliveryPollInterval = 200 * time.Millisecond, time.Millisecond
 	// deliveredAge is the result of GetSettledAge for a response that has reached its caller.
 	deliveredAge = 24 * time.Hour
 )
@@ -33,8 +35,10 @@ type responseLog struct {
 
 // loggedResponse is guarded by the mutex of its responseLog.
 type loggedResponse struct {
-	number     uint32
-	retryDelay time.Duration
+	number uint32
+	// These are from the caller's retryProfile.
+	retryDelay   time.Duration
+	needsFailure bool
 	// socket is nil once the response has ended. answeredAt is 0 while its handler runs.
 	socket     *callerSocket
 	answeredAt time.Duration
@@ -44,16 +48,22 @@ type loggedResponse struct {
 	settledAt, expiresAt time.Duration
 }
 
-func (l *responseLog) add(socket *callerSocket, retryDelay time.Duration) *loggedResponse {
+func (l *responseLog) add(added *loggedResponse) *loggedResponse {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.unconfirmed == nil {
 		l.unconfirmed, l.firstNumber = map[uint32]*loggedResponse{}, uint32(sched.Real{}.Random())
 	}
-	added := &loggedResponse{number: l.firstNumber + l.numberCount, retryDelay: retryDelay, socket: socket}
+	added.number = l.firstNumber + l.numberCount
 	l.unconfirmed[added.number] = added
 	l.numberCount++
 	return added
+}
+
+// removeResponse requires the mutex.
+func (l *responseLog) removeResponse(response *loggedResponse) {
+	response.socket = nil
+	delete(l.unconfirmed, response.number)
 }
 
 // endResponse requires the mutex.
@@ -86,7 +96,7 @@ func (c *connection) updateResponse(update func(*responseLog, *loggedResponse)) 
 func (c *connection) noteAnswer(exchange *fasthttp.RequestCtx) {
 	c.updateResponse(func(log *responseLog, response *loggedResponse) {
 		response.answeredAt, response.isFinal = sched.Real{}.Now(), exchange.Request.ConnectionClose() || exchange.Response.ConnectionClose()
-		if exchange.Response.StatusCode() == http.StatusInternalServerError {
+		if exchange.Response.StatusCode() == http.StatusInternalServerError || c.socket.getState() == socketClosed {
 			log.endResponse(response, protocol.MaxUnmarkedRetryDelay)
 		}
 	})
@@ -95,22 +105,29 @@ func (c *connection) noteAnswer(exchange *fasthttp.RequestCtx) {
 // confirmResponse follows the arrival of the connection's next request.
 func (c *connection) confirmResponse() {
 	c.updateResponse(func(log *responseLog, response *loggedResponse) {
-		response.socket = nil
-		delete(log.unconfirmed, response.number)
+		log.removeResponse(response)
 	})
 }
 
 // noteClose precedes the close of the socket.
 func (c *connection) noteClose() {
 	c.updateResponse(func(log *responseLog, response *loggedResponse) {
-		isReset, isAcknowledged := true, false
-		_ = c.socket.Control(func(descriptor uintptr) { isReset, isAcknowledged = getOutputState(int(descriptor)) }) // Fails only after Close.
-		if response.isSent() && !isReset && (isAcknowledged || response.isFinal) {
-			log.endResponse(response, response.retryDelay)
-		} else {
+		switch {
+		case !response.hasOrderlyEnd():
 			log.endResponse(response, protocol.MaxUnmarkedRetryDelay)
+		case response.needsFailure:
+			log.removeResponse(response)
+		default:
+			log.endResponse(response, response.retryDelay)
 		}
 	})
+}
+
+// hasOrderlyEnd describes a connection that either side is closing.
+func (r *loggedResponse) hasOrderlyEnd() bool {
+	isReset, isAcknowledged := true, false
+	_ = r.socket.Control(func(descriptor uintptr) { isReset, isAcknowledged = getOutputState(int(descriptor)) }) // Fails only after Close.
+	return r.isSent() && !isReset && (isAcknowledged || r.isFinal)
 }
 
 func (r *loggedResponse) isSent() bool {
@@ -120,19 +137,31 @@ func (r *loggedResponse) isSent() bool {
 // GetSettledAge returns for how long the caller of the response with number is known not to have waited for it.
 // It is 0 if the caller may still send a retry, or if an earlier process of this node has sent the response.
 func (s *Server) GetSettledAge(number uint32) time.Duration {
-	log := &s.responses
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	response, now := log.unconfirmed[number], sched.Real{}.Now()
-	switch {
-	case number-log.firstNumber >= log.numberCount:
-		return 0
-	case response == nil, response.socket == nil && now > response.expiresAt:
-		return deliveredAge
-	case response.socket == nil:
-		return max(now-response.settledAt, 0)
-	case response.retryDelay == 0 && response.isSent() && response.socket.getState() == socketAcknowledged:
-		return deliveredAge
+	for deadline := time.Now().Add(maxDeliveryWait); ; time.Sleep(deliveryPollInterval) {
+		if age, isInFlight := s.responses.getSettledAge(number); !isInFlight || time.Now().After(deadline) {
+			return age
+		}
 	}
-	return 0
+}
+
+// getSettledAge also reports whether the caller's acknowledgement of the response would settle it.
+func (l *responseLog) getSettledAge(number uint32) (age time.Duration, isInFlight bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	response, now := l.unconfirmed[number], sched.Real{}.Now()
+	switch {
+	case number-l.firstNumber >= l.numberCount:
+		return 0, false
+	case response == nil, response.socket == nil && now > response.expiresAt:
+		return deliveredAge, false
+	case response.socket == nil:
+		return max(now-response.settledAt, 0), false
+	case response.retryDelay > 0:
+		return 0, false
+	}
+	state := response.socket.getState()
+	if state == socketAcknowledged && response.isSent() || response.needsFailure && (state != socketClosed || response.hasOrderlyEnd()) {
+		return deliveredAge, false
+	}
+	return 0, state != socketClosed
 }
