@@ -18,6 +18,8 @@ type WriteOptions struct {
 	Step uint64
 	// IsUnrepeatable means that the write must not succeed without a log entry. See protocol.Call.NeedsLogEntry.
 	IsUnrepeatable bool
+	// ReadsSource is as in protocol.Call.
+	ReadsSource bool
 	// Ticket is nil unless the request has one.
 	Ticket *TicketRequest
 	// IsCreateOnly gives the write protocol.ProtectionCreateOnly. A gateway sends with its node's identity, so the leader

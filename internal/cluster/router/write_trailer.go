@@ -34,7 +34,7 @@ func (w *writeState) setTrailer(node *clustermap.Node, fence fenceSample, waitin
 		trailer.Signature.MayHaveWaited = known.StartedAt-known.Deadline > protocol.MaxReadDelay
 		trailer.Timing.IsLate = waitingAt <= fence.receivedAt
 	}
-	trailer.Call.NeedsLogEntry = w.options.IsUnrepeatable
+	trailer.Call.NeedsLogEntry, trailer.Call.ReadsSource = w.options.IsUnrepeatable, w.options.ReadsSource
 	clock, err := w.readLeaderClock(node, fence.Term, trailer.MayBeAbandoned())
 	if err != nil || clock.term != fence.Term {
 		if clock.term != 0 {

@@ -256,6 +256,10 @@ func (f *fakeStore) SetBucketCORS(_ context.Context, name, document string) erro
 	})
 }
 
+func (*fakeStore) UploadPart(context.Context, string, string, int, client.Object) (client.Part, error) {
+	return client.Part{}, client.ErrNoSuchUpload
+}
+
 func (*fakeStore) FindEarlierAttempt(context.Context, string, string, [md5.Size]byte) (time.Time, error) {
 	return time.Time{}, nil
 }

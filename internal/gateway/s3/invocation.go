@@ -30,6 +30,7 @@ func (r *request) identifyWrite() error {
 		return nil
 	}
 	r.connection.writeOptions = router.WriteOptions{Caller: &r.connection.callerStream, Ticket: r.ticket, IsCreateOnly: r.scope.IsCreateOnly()}
+	r.connection.writeOptions.ReadsSource = r.Headers.Has("x-amz-copy-source")
 	current := &r.connection.arrival
 	sdkID, attempt := r.Headers.Get("amz-sdk-invocation-id"), r.Headers.Get("amz-sdk-request")
 	profile := findRetryProfile(r.Headers.Get("user-agent"), sdkID, attempt)

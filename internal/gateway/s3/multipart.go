@@ -72,7 +72,7 @@ func (r *request) uploadPart() error {
 	}
 	_, checksum, err := r.loadUpload()
 	// An earlier attempt may have stored the part before the upload ended. UploadPart finds that, or repeats the error.
-	if err != nil && (!errors.Is(err, client.ErrNoSuchUpload) || !r.connection.arrival.isRetry && !r.connection.arrival.digest.IsSet()) {
+	if err != nil && (!errors.Is(err, client.ErrNoSuchUpload) || !r.mayFollowEarlierAttempt(err)) {
 		return err
 	}
 	if source, isCopy := r.Headers.Lookup("x-amz-copy-source"); isCopy {

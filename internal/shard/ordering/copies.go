@@ -33,7 +33,15 @@ func (o *Orderer) findCopies(write *Write) []writehistory.Copy {
 		return origin.CallHash != 0 && other.CallHash == origin.CallHash ||
 			origin.InvocationID.IsSet() && other.InvocationID.Matches(origin.InvocationID)
 	})
-	return o.history.FindCopies(&origin, write.Keys)
+	return o.history.FindCopiesByContent(&origin, write.Keys, write.hashFixedContent())
+}
+
+// hashFixedContent returns the writehistory.HashContent that every copy of the write's request has, or else 0.
+func (w *Write) hashFixedContent() uint32 {
+	if w.Call.ReadsSource {
+		return 0
+	}
+	return writehistory.HashContent(w.Mutations)
 }
 
 // findFirstResult returns the result of an earlier attempt of the write's call, or errPossibleCopy, or neither if the
@@ -105,7 +113,7 @@ func (o *Orderer) checkCallHash(write *Write) error {
 	}
 	for _, found := range o.findCopies(write) {
 		// A write that repeats the last change of its key undoes nothing.
-		if found.IsFound && write.Call.HasTicket || found.IsReplaced && found.MayHaveContent(writehistory.HashContent(write.Mutations)) {
+		if found.IsFound && write.Call.HasTicket || found.IsReplaced && found.MayHaveContent(write.hashFixedContent()) {
 			return errPossibleCopy
 		}
 	}
@@ -116,7 +124,7 @@ func (o *Orderer) checkCallHash(write *Write) error {
 // isHistoryComplete means that the history has each change of its keys since it was signed, or since its ticket.
 func (o *Orderer) checkNoCopy(write *Write, isHistoryComplete bool) error {
 	isCopy := func(found writehistory.Copy) bool {
-		return found.IsFound && found.Outcome == protocol.OutcomeOK && found.MayHaveContent(writehistory.HashContent(write.Mutations))
+		return found.IsFound && found.Outcome == protocol.OutcomeOK && found.MayHaveContent(write.hashFixedContent())
 	}
 	if !isHistoryComplete || slices.ContainsFunc(o.findCopies(write), isCopy) {
 		return errPossibleCopy

@@ -41,14 +41,14 @@ func (o *Orderer) checkDigest(write *Write, hasFailed bool) error {
 	if err != nil {
 		return err
 	}
-	readAt, copies := o.term.Now(), o.history.FindCopies(origin, write.Keys)
+	readAt, copies := o.term.Now(), o.history.FindCopiesByContent(origin, write.Keys, write.hashFixedContent())
 	if copies == nil && write.Call.IsRetry && o.history.MayHaveForgotten(origin.InvocationID, now.Timestamp) {
 		return errPossibleCopy
 	}
 	getLocalTime := func(modifiedAt int64) time.Duration { return readAt - now.Timestamp.Sub(time.UnixMilli(modifiedAt)) }
 	settledTimes := map[protocol.ResponseID]time.Duration{}
 	for index, found := range copies {
-		if !found.IsFound || found.Outcome != protocol.OutcomeOK || !hasFailed && isRepeatable(write, index, found) {
+		if !found.IsFound || found.Outcome != protocol.OutcomeOK || !found.MayHaveContent(write.hashFixedContent()) || !hasFailed && isRepeatable(write, index, found) {
 			continue
 		}
 		if write.Call.IsRetry {

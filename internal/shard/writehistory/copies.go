@@ -31,19 +31,33 @@ func (c Copy) MayHaveContent(contentHash uint32) bool {
 
 // FindCopies looks for the writes of keys with the InvocationID of origin, or else for the changes with its CallHash.
 // It returns an element for each key, or nil if there is no copy.
-func (h *History) FindCopies(origin *Origin, keys []tile.RoutingKey) (copies []Copy) {
+func (h *History) FindCopies(origin *Origin, keys []tile.RoutingKey) []Copy {
+	return h.FindCopiesByContent(origin, keys, 0)
+}
+
+// FindCopiesByContent is FindCopies, but prefers a write with contentHash to a later one with other content.
+func (h *History) FindCopiesByContent(origin *Origin, keys []tile.RoutingKey, contentHash uint32) (copies []Copy) {
 	if !origin.IsIdentified() {
 		return nil
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	findCopy := func(key tile.RoutingKey, callID uint64, id protocol.InvocationID) Copy {
+		last := h.findCopy(key, callID, id)
+		if last.IsFound && !last.MayHaveContent(contentHash) {
+			if equal := h.findCopy(key, addContent(callID, contentHash), id); equal.IsFound {
+				return equal
+			}
+		}
+		return last
+	}
 	for index, key := range keys {
 		var found Copy
 		if origin.InvocationID.IsSet() {
-			found = h.findCopy(key, origin.InvocationID.GetShortID(), origin.InvocationID)
+			found = findCopy(key, origin.InvocationID.GetShortID(), origin.InvocationID)
 		}
 		if !found.IsFound && origin.CallHash != 0 {
-			found = h.findCopy(key, uint64(origin.CallHash), protocol.InvocationID{})
+			found = findCopy(key, uint64(origin.CallHash), protocol.InvocationID{})
 		}
 		if found.IsFound {
 			if copies == nil {

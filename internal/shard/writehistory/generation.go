@@ -59,6 +59,8 @@ type indexedKey struct {
 // hashAttempt combines a key with the short invocation ID or the call hash of a write.
 func hashAttempt(keyHash, callID uint64) uint64 { return keyHash ^ callID*0x9e3779b97f4a7c15 }
 
+func addContent(callID uint64, contentHash uint32) uint64 { return callID ^ uint64(contentHash)<<32 }
+
 func (g *generation) add(write *Write, results []KeyResult) {
 	g.encoded = write.append(g.encoded, &g.last, results)
 	g.countWrite(write, results)
@@ -113,6 +115,13 @@ func (x *generationIndex) add(write *Write, results []KeyResult) {
 		}
 		if write.CallHash != 0 && result.outcome == protocol.OutcomeOK {
 			x.numbers[hashAttempt(result.keyHash, uint64(write.CallHash))] = number
+		}
+		// Requests with other contents can share a signature or a digest, and must not hide this one.
+		if write.CallHash != 0 && write.ContentHash != 0 && result.outcome == protocol.OutcomeOK {
+			x.numbers[hashAttempt(result.keyHash, addContent(uint64(write.CallHash), write.ContentHash))] = number
+			if write.InvocationID.IsSet() {
+				x.numbers[hashAttempt(result.keyHash, addContent(write.InvocationID.GetShortID(), write.ContentHash))] = number
+			}
 		}
 		if result.isChange() {
 			added.previousNumber, x.numbers[result.keyHash] = x.numbers[result.keyHash], number

@@ -120,6 +120,32 @@ func TestKnownBugCopyOfAPutIsRefusedDuringAnOutage(t *testing.T) {
 	})
 }
 
+// A signature does not cover an unsigned payload, nor what a CopyObject reads.
+func TestCopyIsRecognizedBesideOtherContentWithItsSignature(t *testing.T) {
+	for _, readsSource := range []bool{false, true} {
+		for _, delay := range []time.Duration{0, 2 * time.Second} {
+			runResendTrial(t, func(r *trial, gateway *client.Client, newCopy func() context.Context) {
+				putContent := func(content string) error {
+					ctx := router.ChangeWriteOptions(newCopy(), func(options *router.WriteOptions) {
+						options.ReadsSource, options.Caller.(*remoteCaller).timing.IsSignatureUnique = readsSource, true
+					})
+					return getError(gateway.Put(ctx, simcluster.Bucket, client.Tile{Key: "slide/0", Data: []byte(content)}))
+				}
+				r.Require(putContent("first"))
+				resent := "first"
+				if readsSource {
+					resent = "changed source"
+					r.Require(r.observer.deleteTiles(background, "slide/0"))
+				} else {
+					r.Require(putContent("later"))
+				}
+				r.Sleep(delay)
+				r.requireErrorIs("the second copy", putContent(resent), client.ErrUnknownOutcome)
+			})
+		}
+	}
+}
+
 func TestLateCopyOfAConditionalLargePutDoesNotFailItsCondition(t *testing.T) {
 	runResendTrial(t, func(r *trial, gateway *client.Client, newCopy func() context.Context) {
 		putObject := func(content []byte) error {

@@ -63,6 +63,8 @@ type Call struct {
 	IsRetry bool
 	// NeedsLogEntry means that nothing may supersede the write, because other requests depend on finding it.
 	NeedsLogEntry bool
+	// ReadsSource means that each attempt reads the content from another key, so that their contents can differ.
+	ReadsSource bool
 	// HasTicket means that the call changes each key at most once, and that its first attempt has the fence of its ticket.
 	HasTicket bool
 	// ConnectionID is equal only in the writes of one connection, which sends those of a key one after the other.
@@ -102,10 +104,10 @@ func (s *Signature) IsOld() bool { return s.Age > MaxFreshSignatureAge }
 func (t *WriteTrailer) MayBeAbandoned() bool { return t.Timing.IsLate || t.Signature.IsOld() }
 
 // listFlags returns the fields that are encoded as bits, from the lowest.
-func (t *WriteTrailer) listFlags(hasInvocationID, hasDigest *bool) [10]*bool {
+func (t *WriteTrailer) listFlags(hasInvocationID, hasDigest *bool) [11]*bool {
 	return [...]*bool{
 		hasInvocationID, &t.Call.IsRetry, &t.Call.HasTicket, &t.Timing.IsLate, &t.Timing.PrecedesTerm,
-		&t.Signature.MayHaveWaited, &t.Signature.IsUnique, &t.Call.NeedsLogEntry, &t.MayWait, hasDigest,
+		&t.Signature.MayHaveWaited, &t.Signature.IsUnique, &t.Call.NeedsLogEntry, &t.MayWait, hasDigest, &t.Call.ReadsSource,
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 
 // This file has the WriteTrailer of feature level 2, which nodes and Go clients of version 2.1 send and read. It has no
 // field for two purposes, so their requests are writes that cannot succeed: PurposeResolve has an empty first key, and
-// PurposeFindCopy has CopyProbeMD5. Nor has it one for Call.IsRetry, Call.Digest or Call.NeedsLogEntry, or for
+// PurposeFindCopy has CopyProbeMD5. Nor has it one for Call.IsRetry, Call.Digest, Call.ReadsSource or Call.NeedsLogEntry, or for
 // Signature.IsUnique without an invocation ID.
 
 // CopyProbeMD5 is the MD5 of no tile. It is the ExpectedMD5 of a put that stands for PurposeFindCopy.

@@ -22,6 +22,22 @@ The leader refuses N − 1 equal requests with 500, and applies the next. No ans
 s5cmd needs about 45 s for 11 attempts, by its backoff. For it and rclone, a response therefore also counts as delivered if its connection was closed in order before the key changed,
 or is open and has acknowledged it. Without a proxy that is exact, since a close with unread input sends a reset.
 
+## Ordinary writes that fail
+
+Five local nodes on a shared machine, without a fault. The CLI, s5cmd and rclone each uploaded and deleted the same 2,000 tiles in 100 slides three times, and all 18 commands succeeded.
+Eight threads with s5cmd's `User-Agent` and no retries then put and deleted four keys for 5 s:
+
+| Connections | Deletes that got 500 |
+|---|---|
+| Reused, first version | 572 of 2,290 |
+| Reused, once the gateway waits up to 200 ms for a response in flight | 0 of 1,988 |
+| One for each request, which none of these clients does | 823 of 1,544 |
+| Either kind, with another `User-Agent` | 0 |
+
+The third row is why the rule does not apply to every client without an ID: one that does not retry would see those errors.
+A presigned request is therefore in doubt only after a failure of its connection, and only one copy is refused.
+That rule would also suit an immediate copy with a header signature, but would add 16 bytes and a lookup to every such write. It was not built.
+
 - **Cost.** 16 bytes for each write of these clients. A second CLI process that repeats the last call of an earlier one, after a change of its key and within 5 minutes, needs three attempts.
   After a gateway's crash that holds for all its writes of the last 5 minutes.
 - **Not covered.** The list in [Write ordering](../../../docs/write-ordering.md#retries-without-a-unique-id).
