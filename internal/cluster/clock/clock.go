@@ -151,8 +151,8 @@ func (c *Clock) readValidEstimate(current *estimate, since time.Duration) (readi
 	return reading, !isOutdated
 }
 
-// readEstimate extrapolates current. It is outdated if the local wall clock has gained more than Tolerance on the
-// monotonic one since the round began: only peers can tell whether the first has jumped or the second has stood still.
+// readEstimate extrapolates current. It is outdated if the local wall clock has gained or lost more than Tolerance on the
+// monotonic one since the round began: only peers can tell whether the first has jumped or the second has a wrong rate.
 func (c *Clock) readEstimate(current *estimate) (reading Reading, isOutdated bool) {
 	local, now := c.config.Scheduler.WallTime(), c.config.Scheduler.Now()
 	earliest, latest := convertToTime(current.earliest, now), convertToTime(current.latest, now)
@@ -177,7 +177,7 @@ func (c *Clock) readEstimate(current *estimate) (reading Reading, isOutdated boo
 	if possible := current.dates.possible; possible != (bounds{}) {
 		reading.EarliestTime, reading.DateError = convertToTime(possible.earliest, now), possible.latest-possible.earliest
 	}
-	return reading, local.Sub(convertToTime(current.localOffset, now)) > Tolerance
+	return reading, local.Sub(convertToTime(current.localOffset, now)).Abs() > Tolerance
 }
 
 func (c *Clock) runRounds() {

@@ -306,6 +306,7 @@ func (h *slideHistory) applyRestore(selection client.Selection, snapshot slideSn
 		case exists && existed && info.ModifiedAt.Equal(past.modifiedAt) && info.Attributes.Metadata["note"] == past.note:
 			h.tiles[key] = past
 		case exists || !isPurged:
+			h.logEvent("%q has the time %v with exists %v, and had %v with existed %v", key, info.ModifiedAt, exists, past.modifiedAt, existed)
 			keptCount++
 		}
 	}

@@ -183,6 +183,21 @@ func TestTwoWrongClocksMisdateNoChange(t *testing.T) {
 	}
 }
 
+func TestFastMonotonicClockMisdatesNoChange(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		machine := h.Machines[4]
+		machine.Process.WallClockOffset = -time.Hour
+		machine.Process.SetClockRate(1.2)
+		for range 100 {
+			h.Sleep(100 * time.Millisecond)
+			now, err := machine.Node.Clock.ReadSince(0, 0)
+			if dateError := now.LikelyTime.Sub(h.Main.WallTime()); err == nil && dateError.Abs() > snapshotMargin {
+				h.Fatalf("the time of a change would be %v late", dateError)
+			}
+		}
+	})
+}
+
 // After a shutdown, the verified time cannot tell which two of four clocks are right.
 func TestChangesOfAnUncertainTimeAreReported(t *testing.T) {
 	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {

@@ -9,8 +9,11 @@
 **Fix.** Unless three samples agree, the verified time picks the right one. It loses shutdowns, so a node adds the lag that it last saw. If it has seen none and no sample fits,
 the version gets a range (level 4), and a restore to a time within it reports the key as `unknown`.
 
+The simulation then found a node with a wrong wall clock and a monotonic one that ran 20% fast, which dated changes up to 0.8 s late.
+A node now samples its peers again whenever its two clocks have drifted half a second apart, in either direction.
+
 **Rejected.** A range whenever fewer than five clocks answer: one clock that is a year ahead would make those keys unknown for a year.
 A range whenever the cluster time jumps against the verified time: that cannot be told from a pause of all virtual machines, or from a shutdown.
 So three or more wrong clocks still misdate changes, and the simulation's model excuses only those runs.
 
-**Tests.** `TestTwoWrongClocksMisdateNoChange`, `TestChangesOfAnUncertainTimeAreReported`, and the clock faults of `TestRestoresUnderRandomFaults`.
+**Tests.** `TestTwoWrongClocksMisdateNoChange`, `TestFastMonotonicClockMisdatesNoChange`, `TestChangesOfAnUncertainTimeAreReported`, and the clock faults of `TestRestoresUnderRandomFaults`.
