@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,7 +38,7 @@ type RetainedSlide = protocol.RetainedSlide
 // it is, which is no error, so check RestoreCounts.CountFailures.
 func (c *Client) Restore(ctx context.Context, bucket string, selection Selection, asOf time.Time) (RestoreCounts, error) {
 	run := &restoreRun{client: c, arguments: protocol.RestoreArguments{AsOf: asOf.UnixMilli(), DefersMarkers: true, AcceptsUnknown: true}}
-	err := c.visitSelection(ctx, bucket, selection, run.restoreSlice)
+	err := c.visitSelection(ctx, bucket, selection, run.newSliceVisitor(run.arguments))
 	if err == nil {
 		err = run.completeSlides(ctx, bucket, selection)
 	}
@@ -50,7 +51,7 @@ func (c *Client) Restore(ctx context.Context, bucket string, selection Selection
 // PlanRestore calls visit, one call at a time, for each key that differs from its state at asOf. It changes nothing.
 func (c *Client) PlanRestore(ctx context.Context, bucket string, selection Selection, asOf time.Time, visit func(RestoreChange)) (RestoreCounts, error) {
 	run := &restoreRun{client: c, arguments: protocol.RestoreArguments{AsOf: asOf.UnixMilli(), IsDryRun: true, AcceptsUnknown: true}, visit: visit}
-	err := c.visitSelection(ctx, bucket, selection, run.restoreSlice)
+	err := c.visitSelection(ctx, bucket, selection, run.newSliceVisitor(run.arguments))
 	return run.counts, err
 }
 
@@ -66,10 +67,16 @@ type restoreRun struct {
 	deferredMarkers, changedSlideMarkers []string
 }
 
-func (r *restoreRun) restoreSlice(ctx context.Context, shard clustermap.ShardID, slice protocol.SelectionSlice) (tile.RoutingKey, error) {
-	request := protocol.RestoreRequest{RestoreArguments: r.arguments}
-	request.Slice = slice
-	write := router.Write{Shard: shard, Method: rpc.MethodRestore, Bucket: slice.Bucket, Timeout: r.client.timeout}
+func (r *restoreRun) newSliceVisitor(arguments protocol.RestoreArguments) sliceVisitor {
+	return func(ctx context.Context, shard clustermap.ShardID, slice protocol.SelectionSlice) (tile.RoutingKey, error) {
+		request := protocol.RestoreRequest{RestoreArguments: arguments}
+		request.Slice = slice
+		return r.restoreSlice(ctx, shard, request)
+	}
+}
+
+func (r *restoreRun) restoreSlice(ctx context.Context, shard clustermap.ShardID, request protocol.RestoreRequest) (tile.RoutingKey, error) {
+	write := router.Write{Shard: shard, Method: rpc.MethodRestore, Bucket: request.Slice.Bucket, Timeout: r.client.timeout}
 	write.Encode = func(id protocol.RequestID, fence protocol.Fence) [][]byte {
 		request.ID, request.Fence = id, fence
 		return request.Encode()
@@ -99,28 +106,44 @@ func (r *restoreRun) completeSlides(ctx context.Context, bucket string, selectio
 	if err != nil {
 		return err
 	}
-	putMarkers := func(markers []string, completesNoSlide bool) error {
-		markers = slices.DeleteFunc(slices.Clone(markers), func(marker string) bool {
-			return isIncomplete[strings.TrimSuffix(marker, tile.CompletionMarker)] != completesNoSlide
-		})
-		r.arguments.CompletesNoSlide = completesNoSlide
-		return r.client.runRequests(len(markers), func(index int) error {
-			keys := tile.GetKeyRange(tile.NewRoutingKey(bucket, markers[index]))
-			return r.client.visitSlice(ctx, newSelectionSlice(bucket, selection, keys), r.restoreSlice)
-		})
-	}
 	r.arguments.DefersMarkers = false
-	deferred := slices.Sorted(slices.Values(r.deferredMarkers))
-	for _, completesNoSlide := range [...]bool{true, false} {
-		if err := putMarkers(deferred, completesNoSlide); err != nil {
+	isDeferred, byDepth := map[string]bool{}, map[int][]string{}
+	for _, marker := range r.deferredMarkers {
+		isDeferred[marker] = true
+	}
+	for _, marker := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.deferredMarkers, r.changedSlideMarkers)))) {
+		byDepth[strings.Count(marker, "/")] = append(byDepth[strings.Count(marker, "/")], marker)
+	}
+	// The marker of a nested slide is a change of the slides around it.
+	for _, depth := range slices.Backward(slices.Sorted(maps.Keys(byDepth))) {
+		err := r.client.runRequests(len(byDepth[depth]), func(index int) (err error) {
+			marker, arguments := byDepth[depth][index], r.arguments
+			slide := strings.TrimSuffix(marker, tile.CompletionMarker)
+			if arguments.RepeatsMarker, arguments.CompletesNoSlide = !isDeferred[marker], isIncomplete[slide]; !selection.ContainsPrefix(slide) {
+				arguments.CompletesNoSlide, err = r.differsBesideMarker(ctx, bucket, slide)
+			}
+			if err != nil || arguments.RepeatsMarker && arguments.CompletesNoSlide {
+				return err
+			}
+			keys := tile.GetKeyRange(tile.NewRoutingKey(bucket, marker))
+			return r.client.visitSlice(ctx, newSelectionSlice(bucket, selection, keys), r.newSliceVisitor(arguments))
+		})
+		if err != nil {
 			return err
 		}
 	}
-	r.arguments.RepeatsMarker = true
-	return putMarkers(slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(r.changedSlideMarkers))), func(marker string) bool {
-		_, isDeferred := slices.BinarySearch(deferred, marker)
-		return isDeferred
-	}), false)
+	return nil
+}
+
+// differsBesideMarker reports whether a slide that is only partly selected may have another key without its past state.
+func (r *restoreRun) differsBesideMarker(ctx context.Context, bucket, slide string) (differs bool, err error) {
+	_, err = r.client.PlanRestore(ctx, bucket, Selection{Prefix: slide, IsPartial: true}, time.UnixMilli(r.arguments.AsOf), func(change RestoreChange) {
+		differs = differs || change.Key != slide+tile.CompletionMarker
+	})
+	if errors.Is(err, ErrDenied) {
+		return true, nil
+	}
+	return differs, err
 }
 
 // findIncompleteDirectories returns the directories, at any depth, of the keys that did not get their past state. They end with a slash.

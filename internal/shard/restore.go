@@ -100,7 +100,7 @@ func (w restorer) restoreSlice(
 	if request.DefersMarkers {
 		err = plan.findSlideMarkers(w.term.Index, sender.keys)
 	} else if !request.IsDryRun {
-		err = plan.checkMarker(w.term.Index)
+		err = w.checkMarker(plan)
 	}
 	if err != nil {
 		return nil, none, err
@@ -204,9 +204,7 @@ func (p *restorePlan) buildWrite(request *protocol.RestoreRequest, response *pro
 		_, key := step.live.Key.Split()
 		_, isMarker := tileindex.GetCompletedSlide(step.live.Key)
 		mutation := protocol.Mutation{Kind: protocol.MutationDelete, Key: key}
-		if step.slideMarker != "" {
-			response.ChangedSlideMarkers = append(response.ChangedSlideMarkers, step.slideMarker)
-		}
+		response.ChangedSlideMarkers = append(response.ChangedSlideMarkers, step.slideMarkers...)
 		switch action := step.getAction(); {
 		case p.repeatsMarker && (action != "" || !isMarker || !step.past.Exists || p.hasOutdatedMarker):
 			continue

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/shard/feed"
 	"stripeseal/internal/shard/tileindex"
 )
 
@@ -12,22 +13,26 @@ import (
 // maxMarkerVisitCount bounds the tiles, and the versions, that are compared with a marker.
 const maxMarkerVisitCount = 1 << 20
 
-// findSlideMarkers sets the slideMarker of steps. shardKeys is the shard's range.
+// findSlideMarkers sets the slideMarkers of steps. shardKeys is the shard's range.
 func (p *restorePlan) findSlideMarkers(index tileindex.Index, shardKeys tile.Range) error {
-	var previous tile.RoutingKey
+	isVisited := map[tile.RoutingKey]bool{}
 	err := index.ReadSlides(shardKeys, func(slides *tileindex.SlideReader) {
+		var parent *tileindex.Slide
 		for position := range p.steps {
 			step := &p.steps[position]
 			locality := step.live.Key.GetLocality()
-			_, directory := locality.Split()
-			if locality == previous || directory == "" || !p.selection.ContainsPrefix(directory) {
-				continue
+			if parent == nil || parent.Locality != locality {
+				parent, _ = slides.GetSlide(locality)
 			}
-			previous = locality
-			slide, _ := slides.GetSlide(locality)
-			isSpanning := !shardKeys.Contains(locality) || !shardKeys.Contains(tile.GetPrefixEnd(locality))
-			if isSpanning || slide.Completion != (tileindex.Stamp{}) && (!slide.IsComplete() || p.changesSlide(position)) {
-				step.slideMarker = directory + tile.CompletionMarker
+			for _, slide := range slides.ListUnvisitedSlides(parent, step.live.Key, isVisited) {
+				_, directory := slide.Locality.Split()
+				isSpanning := !shardKeys.Contains(slide.Locality) || !shardKeys.Contains(tile.GetPrefixEnd(slide.Locality))
+				wasComplete, isKnown := slide.WasComplete(p.asOf)
+				mayHaveBeenComplete := isKnown && wasComplete || !isKnown && slide.Completion != tileindex.Stamp{}
+				if directory != "" && p.selection.ContainsPrefix(directory) &&
+					(isSpanning || mayHaveBeenComplete && (!slide.IsComplete() || p.changesSlide(slide.Locality, position))) {
+					step.slideMarkers = append(step.slideMarkers, directory+tile.CompletionMarker)
+				}
 			}
 		}
 	})
@@ -37,9 +42,9 @@ func (p *restorePlan) findSlideMarkers(index tileindex.Index, shardKeys tile.Ran
 	return err
 }
 
-// changesSlide reports whether a step of the slide of steps[first] has an action.
-func (p *restorePlan) changesSlide(first int) bool {
-	keys := tileindex.GetLocalityRange(p.steps[first].live.Key.GetLocality())
+// changesSlide reports whether a step of slide has an action. steps[first] is its first.
+func (p *restorePlan) changesSlide(slide tile.RoutingKey, first int) bool {
+	keys := tileindex.GetLocalityRange(slide)
 	for index := first; index < len(p.steps) && keys.Contains(p.steps[index].live.Key); index++ {
 		if p.steps[index].getAction() != "" {
 			return true
@@ -48,17 +53,25 @@ func (p *restorePlan) changesSlide(first int) bool {
 	return false
 }
 
-// checkMarker sets hasOutdatedMarker. It follows the restore of the slide's other keys, of which it sees only those in
-// this shard.
-func (p *restorePlan) checkMarker(index tileindex.Index) error {
-	if len(p.steps) != 1 || !p.steps[0].past.Exists || p.steps[0].past.IsUnknown {
+// checkMarker sets the hasOutdatedMarker of plan. It follows the restore of the slide's other keys.
+func (w restorer) checkMarker(plan *restorePlan) error {
+	if len(plan.steps) != 1 || !plan.steps[0].past.Exists || plan.steps[0].past.IsUnknown {
 		return nil
 	}
-	marker, modifiedAt := p.steps[0].live.Key, p.steps[0].past.Info.ModifiedAt
-	slide, isMarker := tileindex.GetCompletedSlide(marker)
+	slide, isMarker := tileindex.GetCompletedSlide(plan.steps[0].live.Key)
 	if !isMarker {
 		return nil
 	}
+	past, err := w.spanningSlides.ReadPastCompletion(slide, plan.asOf)
+	if plan.hasOutdatedMarker = past == feed.PastIncomplete; past != feed.PastUnknown {
+		return err
+	}
+	return plan.compareMarkerTime(w.term.Index, slide)
+}
+
+// compareMarkerTime is checkMarker for a time from before the tileindex.CompletionHistory of slide. It sees only the keys in this shard.
+func (p *restorePlan) compareMarkerTime(index tileindex.Index, slide tile.RoutingKey) error {
+	marker, modifiedAt := p.steps[0].live.Key, p.steps[0].past.Info.ModifiedAt
 	return index.Read(tileindex.GetLocalityRange(slide), func(reader *tileindex.Reader) {
 		// An import or a restore has put the marker after its modification time.
 		putAt, changedAt, visitCount := modifiedAt, int64(0), 0

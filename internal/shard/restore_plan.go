@@ -122,8 +122,8 @@ type restoreStep struct {
 	past tileindex.PastState
 	// block, unless nil, is the retained block that has the past state as the last version of an absent key.
 	block *tileindex.Block
-	// slideMarker is set in the first step of a slide whose completion may need another put of that key.
-	slideMarker string
+	// slideMarkers has the marker of each slide whose first step this is, and whose completion may need another put of it.
+	slideMarkers []string
 }
 
 // listCandidates returns the sorted keys that have a version or a tile from after asOf, or may have had such a version.

@@ -155,7 +155,7 @@ func (s *SpanningSlides) CompleteOtherParts(found *SlideParts) error {
 	}
 	now, err := term.ReadClusterTime()
 	if err == nil && found.local.IsComplete && term.Maps.GetMap().HasLevel(clustermap.Level4) {
-		_, err = s.slides.CompletePart(&tileindex.PartCompletion{Slide: found.slide, LastChange: found.local.LastChange, IsRevoked: true})
+		_, err = s.slides.CompletePart(&tileindex.PartCompletion{Slide: found.slide, LastChange: found.local.LastChange, Time: now.Timestamp.UnixMilli(), IsRevoked: true})
 	}
 	if err != nil {
 		return err

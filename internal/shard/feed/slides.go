@@ -28,6 +28,8 @@ type PartRequest struct {
 	End   tile.RoutingKey `cbor:"3,keyasint"`
 	// NeedsContent asks only for Content and IsComplete. The keys are then the whole part.
 	NeedsContent bool `cbor:"4,keyasint,omitempty"`
+	// AsOf, unless 0, asks only for Past, at these Unix milliseconds.
+	AsOf int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // SlideState describes some keys of a slide.
@@ -44,6 +46,7 @@ type SlideState struct {
 	IsUnknown bool `cbor:"7,keyasint,omitempty"`
 	// Content is nil unless the request has NeedsContent.
 	Content *tileindex.SlideContent `cbor:"8,keyasint,omitempty"`
+	Past    PastCompletion          `cbor:"9,keyasint,omitempty"`
 }
 
 func (s *SlideState) getEvent() protocol.Event {
@@ -75,6 +78,8 @@ func (s Slides) DescribePart(request *PartRequest) (part SlideState, err error) 
 	read := s.readPart
 	if request.NeedsContent {
 		read = s.readContent
+	} else if request.AsOf != 0 {
+		read = func(tile.RoutingKey, tile.Range) (SlideState, error) { return s.readPastPart(request) }
 	}
 	err = s.term.ReadConfirmed(func() error {
 		part, err = read(request.Slide, tile.Range{Start: request.Start, End: request.End})

@@ -128,7 +128,7 @@ func (m *slideMaintainer) planSweep(retention time.Duration) (*tileindex.SlideMa
 		for slide := range slides.VisitIdleSlides(now.GetCutoff(retention).UnixMilli()) {
 			if len(work.Forgotten) == tileindex.MaxMaintainedSlideCount {
 				return
-			} else if slides.IsTombstone(slide) && !m.isInShardBound(slide.Locality) {
+			} else if slides.IsTombstone(slide) && !m.isInShardBound(slide.Locality) && !m.isRestorable(slide, now) {
 				work.Forgotten = append(work.Forgotten, slide.Locality)
 			}
 		}
@@ -141,6 +141,14 @@ func (m *slideMaintainer) planSweep(retention time.Duration) (*tileindex.SlideMa
 	}
 	m.finishSweep()
 	return nil, nil
+}
+
+// isRestorable reports whether a restore may need the tileindex.CompletionHistory of a tombstone.
+func (m *slideMaintainer) isRestorable(slide *tileindex.Slide, now clock.ExpiryTime) bool {
+	bucket, _ := slide.Locality.Split()
+	policy := m.term.Maps.GetMap().Buckets[bucket].Policy
+	return len(slide.CompletionHistory.Periods) > 0 && m.state.GetRange().Overlaps(tileindex.GetLocalityRange(slide.Locality)) &&
+		policy.IsRetained(slide.ChangedAt, now.GetCutoff(policy.UndeletePeriod))
 }
 
 func (m *slideMaintainer) finishSweep() {

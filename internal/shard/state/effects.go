@@ -43,6 +43,10 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 	}
 	result := WriteResult{ModifiedAt: o.ModifiedAt, SliceEnd: o.SliceEnd}
 	stagedOffset, versions := 0, versionEffects{c, o}
+	if c.hasLevel4 && o.Versioning != nil {
+		c.update.DateChanges(o.newVersion(0).ChangedAt)
+		defer c.update.DateChanges(0)
+	}
 	versions.retainBlocks()
 	result.DeletedCount = blockEffects{c}.deleteBlocks(o.DeletedBlocks, stamp)
 	isInRestoredBlock := versions.restoreBlocks(stamp)

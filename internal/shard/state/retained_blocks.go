@@ -107,6 +107,9 @@ func (o *RemoveBlocksOperation) loadRecords(update *tileindex.Update) { requestB
 func (o *RemoveBlocksOperation) apply(c *applyContext) WriteResult {
 	c.reclaimTimes.lastWriteAt = max(c.reclaimTimes.lastWriteAt, o.Time)
 	for _, key := range o.Keys {
+		if block := c.update.GetBlocks().FindLoadedBlock(key); c.hasLevel4 && o.Time == 0 && block != nil && block.Version.Kind == tileindex.VersionTile {
+			c.update.NotePurgedTile(block.LastKey, block.OldestAt, block.Version.ChangedAt)
+		}
 		if key.IsVersion() {
 			blockEffects{c}.removeBlock(key, tileindex.Stamp{})
 		}

@@ -248,7 +248,7 @@ func (e versionEffects) restoreTile(index int) {
 type RemoveVersionsOperation struct {
 	// Keys has version keys, the earlier ones of each tile first.
 	Keys []tile.RoutingKey
-	// Time is in Unix milliseconds. The reclaim time of the contents counts from it.
+	// Time is in Unix milliseconds, or 0 for a purge. The reclaim time of the contents counts from it.
 	Time int64
 
 	records []*tileindex.Record
@@ -274,6 +274,9 @@ func (o *RemoveVersionsOperation) apply(c *applyContext) WriteResult {
 	c.reclaimTimes.lastWriteAt = max(c.reclaimTimes.lastWriteAt, o.Time)
 	for _, version := range o.records {
 		if version.Exists && version.IsVersion() {
+			if c.hasLevel4 && o.Time == 0 && version.Version.Kind == tileindex.VersionTile {
+				c.update.NotePurgedTile(version.Key.GetTileKey(), version.Entry.GetOldestAt(), version.Version.ChangedAt)
+			}
 			c.removeEntry(version, false)
 			version.Exists, version.IsChanged = false, true
 		}

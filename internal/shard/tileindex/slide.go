@@ -109,7 +109,8 @@ type Slide struct {
 	History
 	// Completion is the last put of the completion marker, or zero. In a shard without the marker's key, it has the
 	// position of the last change before that put; see PartCompletion.
-	Completion Stamp
+	Completion        Stamp
+	CompletionHistory CompletionHistory
 	// HasNestedSlides is false if no nested slide of the locality has a record.
 	HasNestedSlides bool
 	// Partitions divides a large slide into at least two key ranges. It is empty for any other slide.

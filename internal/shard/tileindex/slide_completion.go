@@ -139,6 +139,7 @@ func (t *SlideTable) changeNestedSlides(parent *Slide, locality tile.RoutingKey,
 			continue
 		}
 		wasComplete := nested.IsComplete()
+		nested.endPeriod(t.changedAt)
 		nested.merge(event.stamp.getHistory(event.after.TileCount == 0))
 		t.markChanged(nested)
 		t.finishChange(nested, directory, event, wasComplete)
@@ -177,6 +178,9 @@ func (t *SlideTable) completePart(request *PartCompletion, position Position) {
 		slide.LastChange = position
 	}
 	t.markChanged(slide)
+	if len(slide.CompletionHistory.Periods) > 0 && request.Time != 0 {
+		slide.endPeriod(request.Time)
+	}
 	if request.IsRevoked {
 		if slide.Completion.Position == completion.Position {
 			slide.Completion.Position = Position{}

@@ -157,7 +157,7 @@ func (t *SlideTable) importSlide(source *Slide) {
 			slide.Partitions = append(slide.Partitions, Partition{Start: partition.Start, isChanged: true})
 		}
 	}
-	slide.History, slide.Completion = source.History, source.Completion
+	slide.History, slide.Completion, slide.CompletionHistory = source.History, source.Completion, source.CompletionHistory
 	for index := range slide.Partitions {
 		partition, history := &slide.Partitions[index], source.getHistory(slide.GetPartitionRange(index))
 		partition.History, partition.isChanged = history, partition.isChanged || partition.History != history

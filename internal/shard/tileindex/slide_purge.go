@@ -6,7 +6,7 @@ import (
 )
 
 // Slide records hold names in three forms, each of which is the start of a routing key: localities, the starts of
-// partitions, and the cursor of the migration. A name is dead if no key of the index starts with it.
+// partitions, and the cursor of the migration. A name is dead if no key of the index and no version starts with it.
 
 // MaxMaintainedSlideCount bounds the slides and partitions that one SlideMaintenance names.
 const MaxMaintainedSlideCount = 256
@@ -42,7 +42,8 @@ func (x Index) planSlidePurge(
 		}
 		planSlide := func(slide *Slide) bool {
 			last = slide.Locality
-			if matches(slide.Locality) && reader.IsTombstone(slide) {
+			// A restore of the slide's other tiles needs its CompletionHistory.
+			if matches(slide.Locality) && reader.IsTombstone(slide) && (len(slide.CompletionHistory.Periods) == 0 || isPurged(slide.Locality)) {
 				work.Forgotten = append(work.Forgotten, slide.Locality)
 				return !isFull()
 			}
@@ -67,8 +68,12 @@ func (x Index) planSlidePurge(
 // isDeadName requires a reader of AllKeys.
 func (r *Reader) isDeadName(name tile.RoutingKey) bool {
 	r.setRange(GetLocalityRange(name))
-	defer r.setRange(AllKeys)
-	return !r.Seek(name)
+	hasTile := r.Seek(name)
+	if r.setRange(AllKeys); hasTile {
+		return false
+	}
+	_, hasVersion := r.FindVersionedKey(GetLocalityRange(name))
+	return !hasVersion
 }
 
 // IsSlideRecord reports whether the record is of any kind that a SlideTable writes.

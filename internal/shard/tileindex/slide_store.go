@@ -96,8 +96,8 @@ func readSummary(reader *wire.Reader) (totals TileTotals, history History) {
 	return totals, history
 }
 
-// nestedSlidesFlag is the bit of Slide.HasNestedSlides in the stored count of partitions.
-const nestedSlidesFlag = 1 << 30
+// nestedSlidesFlag is the bit of Slide.HasNestedSlides in the stored count of partitions. With historyFlag, a CompletionHistory follows.
+const nestedSlidesFlag, historyFlag = 1 << 30, 1 << 29
 
 // appendFields appends all but the locality and the contents of the partitions.
 func (s *Slide) appendFields(buffer []byte) []byte {
@@ -106,15 +106,20 @@ func (s *Slide) appendFields(buffer []byte) []byte {
 	if s.HasNestedSlides {
 		countAndFlags |= nestedSlidesFlag
 	}
-	return wire.AppendUvarint(wire.AppendUvarint(buffer, s.Completion.Time), countAndFlags)
+	if buffer = wire.AppendUvarint(buffer, s.Completion.Time); len(s.CompletionHistory.Periods) > 0 {
+		return s.CompletionHistory.append(wire.AppendUvarint(buffer, countAndFlags|historyFlag))
+	}
+	return wire.AppendUvarint(buffer, countAndFlags)
 }
 
 func (s *Slide) readFields(reader *wire.Reader) (partitionCount int) {
 	s.TileTotals, s.History = readSummary(reader)
 	s.Completion = Stamp{Position: ReadPosition(reader), Time: int64(reader.Uvarint())}
 	countAndFlags := int(reader.Uvarint())
-	s.HasNestedSlides = countAndFlags&nestedSlidesFlag != 0
-	return countAndFlags &^ nestedSlidesFlag
+	if s.HasNestedSlides = countAndFlags&nestedSlidesFlag != 0; countAndFlags&historyFlag != 0 {
+		s.CompletionHistory = readCompletionHistory(reader)
+	}
+	return countAndFlags &^ (nestedSlidesFlag | historyFlag)
 }
 
 func getSlideKey(id clustermap.ShardID, locality tile.RoutingKey) []byte {

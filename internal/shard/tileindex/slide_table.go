@@ -36,8 +36,10 @@ type SlideTable struct {
 	removedKeys [][]byte
 	// removedBlocks has their last keys.
 	removedBlocks []tile.RoutingKey
-	isCleared     bool
-	err           error
+	// changedAt is that of Update.DateChanges.
+	changedAt int64
+	isCleared bool
+	err       error
 	// key and value are buffers.
 	key, value []byte
 
@@ -134,6 +136,9 @@ func (t *SlideTable) markChanged(slide *Slide) {
 
 // replaceTile is Slide.replaceTile for a record of the table.
 func (t *SlideTable) replaceTile(slide *Slide, key tile.RoutingKey, before, after TileTotals, history History) {
+	if history != (History{}) && slide != t.ungrouped {
+		slide.endPeriod(t.changedAt)
+	}
 	t.countRecord(slide, -1)
 	slide.replaceTile(key, before, after, history)
 	t.countRecord(slide, 1)

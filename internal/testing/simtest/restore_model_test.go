@@ -27,6 +27,8 @@ const (
 	restoreSeedCount = 8
 	// snapshotMargin separates a snapshot from the changes around it, whose leaders may have wrong clocks.
 	snapshotMargin = clock.Tolerance + 100*time.Millisecond
+	// maxCompletionCount is the snapshots whose completions are checked.
+	maxCompletionCount = 3
 	// maxHistoryBytes bounds what one slideHistory writes.
 	maxHistoryBytes = 3 << 20
 )
@@ -55,6 +57,8 @@ type slideHistory struct {
 	// contentStarts has all written contents, which the purge of the main bucket does not erase.
 	contentStarts map[history.Value]contentStart
 	writtenBytes  int
+	// completions has the state of the slide at the times of the latest snapshots, which its record still tells.
+	completions map[time.Time]bool
 	// purgedAt is the end of the last purge of the name.
 	purgedAt time.Time
 }
@@ -73,7 +77,10 @@ func (r *trial) setUndeletePeriod(period time.Duration) {
 }
 
 func (r *trial) newSlideHistory(sender *caller, name string, period time.Duration) *slideHistory {
-	return &slideHistory{trial: r, sender: sender, name: name, period: period, tiles: map[string]modelTile{}, contentStarts: map[history.Value]contentStart{}}
+	return &slideHistory{
+		trial: r, sender: sender, name: name, period: period, tiles: map[string]modelTile{}, completions: map[time.Time]bool{},
+		contentStarts: map[history.Value]contentStart{},
+	}
 }
 
 // startRestores needs feature level 3.
@@ -197,6 +204,9 @@ func (h *slideHistory) deleteIdleSlide(ctx context.Context) {
 		h.putTiles(ctx, keys, h.sender.client.Upload)
 		sched.Sleep(h.sender.process, time.Second)
 	}
+	if h.drawBool(0.5) {
+		h.putTiles(ctx, h.listSlideKeys()[:1], h.sender.client.PutBatch)
+	}
 	h.takeSnapshot()
 	h.deletePrefix(ctx, h.name+"_files/")
 	intact := h.snapshots[len(h.snapshots)-1]
@@ -241,13 +251,38 @@ func (h *slideHistory) takeSnapshot() {
 	h.verifyTiles()
 	sched.Sleep(h.sender.process, snapshotMargin)
 	h.snapshots = append(h.snapshots, slideSnapshot{h.Main.WallTime(), maps.Clone(h.tiles)})
+	h.completions[h.snapshots[len(h.snapshots)-1].takenAt] = h.readCompletion()
+	if len(h.snapshots) > maxCompletionCount {
+		delete(h.completions, h.snapshots[len(h.snapshots)-maxCompletionCount-1].takenAt)
+	}
 	sched.Sleep(h.sender.process, snapshotMargin)
+}
+
+func (h *slideHistory) readCompletion() bool {
+	var states []client.SlideState
+	h.repeatCall(background, func(ctx context.Context) (err error) {
+		states, err = h.sender.client.ReadSlideStates(ctx, undeleteBucket, []string{h.name + "_files/"})
+		return err
+	})
+	return states[0].IsComplete
+}
+
+// verifyCompletion follows a restore that has given all keys their state of snapshot. A slide that was complete before it may
+// stay so, if it had the same tiles.
+func (h *slideHistory) verifyCompletion(snapshot slideSnapshot, wasComplete bool) {
+	expected, isKnown := h.completions[snapshot.takenAt]
+	if isComplete := h.readCompletion(); isKnown && isComplete != expected && (expected || !wasComplete) {
+		h.Fatalf("after the restore of %s as of %v, its completion is %t, expected %t", h.name, snapshot.takenAt, isComplete, expected)
+	} else if isKnown && isComplete {
+		h.coverage["restored a completion"]++
+	}
 }
 
 // restoreSnapshot requires that each key gets its state of snapshot, or stays as it is and is counted. That needs a purge or a wrong clock.
 func (h *slideHistory) restoreSnapshot(ctx context.Context, snapshot slideSnapshot) {
 	selection := choose(h.random, client.Selection{Prefix: h.name}, client.Selection{Prefix: h.name + "_files/1", IsPartial: true})
 	isExpired, isPurged, attemptCount := false, snapshot.takenAt.Before(h.purgedAt), 0
+	wasComplete := h.readCompletion()
 	var counts client.RestoreCounts
 	h.repeatCall(ctx, func(ctx context.Context) (err error) {
 		attemptCount++
@@ -281,6 +316,9 @@ func (h *slideHistory) restoreSnapshot(ctx context.Context, snapshot slideSnapsh
 	}
 	if keptCount := h.applyRestore(selection, snapshot, isPurged); keptCount > counts.UnknownCount {
 		h.Fatalf("the restore of %+v as of %v has left %d keys in another state, but has the counts %+v", selection, snapshot.takenAt, keptCount, counts)
+	}
+	if !selection.IsPartial && counts.UnknownCount == 0 && !isPurged && h.maxWrongClockCount == 0 {
+		h.verifyCompletion(snapshot, wasComplete)
 	}
 	h.coverage["restore left an unknown key"] += counts.UnknownCount
 	h.logEvent("restored %+v as of %v: %+v", selection, snapshot.takenAt, counts)
@@ -444,8 +482,8 @@ func TestRestoresUnderRandomFaults(t *testing.T) {
 		r.Sleep(max(maxMessageDelay, r.lastDeliveryAt-r.World.Now()))
 		restores.verifyRestores()
 		r.verifyCluster()
-		r.T.Logf("%d restored tiles, %d unknown keys, %d splits, %d compactions; blocks: %d deletes, %d restores, %d copies", r.coverage["restored a tile"],
-			r.coverage["restore left an unknown key"], r.coverage["shard has split"], r.coverage["finished a job: compaction"], r.coverage["retaining blocks"],
+		r.T.Logf("%d restored tiles, %d unknown keys, %d completions, %d splits, %d compactions; blocks: %d deletes, %d restores, %d copies", r.coverage["restored a tile"],
+			r.coverage["restore left an unknown key"], r.coverage["restored a completion"], r.coverage["shard has split"], r.coverage["finished a job: compaction"], r.coverage["retaining blocks"],
 			r.coverage["restoring retained blocks"], r.coverage["copied retained blocks"])
 	})
 }

@@ -39,6 +39,7 @@ func (h *slideHistory) indexMixedSlide() slideSnapshot {
 	}
 	setDelay(time.Hour)
 	h.putSmallTiles("_0", 600)
+	h.putMarker(h.name + "_files/")
 	intact := h.getLastSnapshot()
 	h.putSmallTiles("_1", 300)
 	h.verifyTiles()
