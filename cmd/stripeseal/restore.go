@@ -162,9 +162,10 @@ func (c *restoreCommand) printRetained(ctx context.Context, connection *client.C
 		for _, change := range slide.Changes {
 			tileCount, size = tileCount-change.TileCount, size-change.Bytes
 		}
-		// No single time returns all of these tiles.
+		// No single time returns all of these tiles. A leader of version 3 reports only such a line.
 		if tileCount > 0 {
-			fmt.Fprintf(table, "%q\tseveral\t%d\t%v\t-\t-\n", slide.Directory, tileCount, bytesize.Size(size))
+			fmt.Fprintf(table, "%q\tseveral\t%d\t%v\t-\tfrom %s to %s\n", slide.Directory, tileCount, bytesize.Size(size),
+				formatRestoreTime(time.UnixMilli(slide.FirstChangeAt)), formatRestoreTime(time.UnixMilli(slide.LastChangeAt)))
 		}
 		for _, change := range slide.Changes {
 			fmt.Fprintf(table, "%q\t%s\t%d\t%v\t%s\t%s\n", slide.Directory, change.GetKind(), change.TileCount, bytesize.Size(change.Bytes),

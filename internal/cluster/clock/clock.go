@@ -19,6 +19,8 @@ import (
 
 const (
 	roundInterval = 5 * time.Second
+	// A monotonic clock that runs fast gains less than maxMonotonicGain in one round.
+	maxMonotonicGain = roundInterval / 2
 	// retryInterval is the pause after a round that has failed, while a caller waits.
 	retryInterval = 50 * time.Millisecond
 )
@@ -171,8 +173,10 @@ func (c *Clock) readEstimate(current *estimate) (reading Reading, isOutdated boo
 			reading.Timestamp = verifiedTime
 		}
 	}
-	if reading.LikelyTime = reading.Timestamp; current.latest-current.dates.likely > Tolerance {
+	if reading.LikelyTime = reading.ClusterTime; current.latest-current.dates.likely > Tolerance {
 		reading.LikelyTime = convertToTime(current.dates.likely, now)
+	} else if reading.Timestamp.Sub(reading.ClusterTime) > maxMonotonicGain {
+		reading.LikelyTime = reading.Timestamp
 	}
 	if possible := current.dates.possible; possible != (bounds{}) {
 		reading.EarliestTime, reading.DateError = convertToTime(possible.earliest, now), possible.latest-possible.earliest

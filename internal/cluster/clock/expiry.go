@@ -48,11 +48,7 @@ func (r Report) GetEpochTime() int64 {
 func (r Report) IsExpiryPaused() bool { return r.GetUnverifiedTime().Abs() > MaxUnverifiedTime }
 
 // IsBehind reports whether the wall clocks have stepped back, so that new tiles get the verified time.
-func (r Report) IsBehind() bool {
-	// A monotonic clock that runs fast gains less than this in one round.
-	const maxGain = roundInterval / 2
-	return r.GetUnverifiedTime() < -maxGain
-}
+func (r Report) IsBehind() bool { return r.GetUnverifiedTime() < -maxMonotonicGain }
 
 // ExpiryTime decides what is old enough to be destroyed. Whatever destroys data by age, or stops protecting it, must
 // take its cutoff from here, and its dates from Reading.Timestamp. With the zero value nothing has expired.
