@@ -15,7 +15,7 @@ import (
 func (s *Service) ProbeShards(ids []clustermap.ShardID, timeout time.Duration) []clustermap.ShardID {
 	clusterMap, serving := s.Maps.GetMap(), []clustermap.ShardID{}
 	ids = ids[:min(len(ids), len(clusterMap.Shards))]
-	body := codec.DeletionPosition{}.Append((&state.CatalogOperation{IsRemoval: true}).Append(nil))
+	body := codec.DeletionPosition{}.Append((&state.CatalogOperation{}).Append(nil))
 	isServing := make([]bool, len(ids))
 	sched.RunParallel(s.Scheduler, len(ids), func(index int) {
 		if clusterMap.GetShard(ids[index]) != nil {

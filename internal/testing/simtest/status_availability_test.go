@@ -86,3 +86,25 @@ func TestStatusIsUnavailableOnceThreeVotersArePaused(t *testing.T) {
 		}
 	})
 }
+
+// Followers with hung SSDs still confirm their leader, so only a commit shows that the shard refuses writes.
+func TestStatusIsUnavailableOnceThreeSSDsHang(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		hung := r.findShard()[2:]
+		for _, machine := range hung {
+			machine.SSD.InjectHang(true)
+		}
+		r.Main.Go(func() { _ = r.observer.putTiles(background, r.newTile("slide/tile", 100)) })
+		r.Sleep(500 * time.Millisecond)
+		for range 3 {
+			if current := r.collectLateStatus(r.delayReports(time.Hour, hung...)); current.Health != status.HealthUnavailable {
+				r.Fatalf("the health is %s %q, expected unavailable", current.Health, current.Problems)
+			}
+		}
+		for _, machine := range hung {
+			machine.SSD.InjectHang(false)
+		}
+		r.Sleep(failoverTime)
+		startIfStopped(r.Machines...)
+	})
+}
