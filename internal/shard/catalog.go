@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"slices"
 
 	"stripeseal/internal/base/tile"
@@ -78,6 +79,10 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (c
 	}
 	response := &protocol.CatalogResponse{}
 	return response, l.term.ReadInRange(sender.keys, func() error {
+		if !l.service.catalogScans.Acquire(context.Background(), 1, readAdmissionTimeout) {
+			return errScanMemory
+		}
+		defer l.service.catalogScans.Release(1)
 		err := l.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
 			for _, ancestor := range protocol.ListAncestors(start[:min(len(start), tile.MaxStoredKeyLength+1)]) {
 				key := tile.NewCatalogKey(request.Bucket, ancestor)

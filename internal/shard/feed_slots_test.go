@@ -83,3 +83,15 @@ func TestBusyFeedRefusesOnlyTheReadersThatCatchUp(t *testing.T) {
 		}
 	})
 }
+
+func TestBusyCatalogRefusesListingsAndServesPuts(t *testing.T) {
+	runModel(t, simcluster.Options{}, func(m *model) {
+		for _, machine := range m.Machines {
+			machine.Node.Shards.HoldCatalogScans()
+		}
+		m.put(m.newTile("slide/tile", 10))
+		if _, err := m.client.List(context.Background(), simcluster.Bucket, client.ListOptions{}); !errors.Is(err, client.ErrOverloaded) {
+			m.Fatalf("the listing has error %v, expected ErrOverloaded", err)
+		}
+	})
+}

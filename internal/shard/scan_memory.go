@@ -13,6 +13,9 @@ const (
 	scanMemorySize = 512 << 20
 	// maxScanItemMemory covers an item and its encoding.
 	maxScanItemMemory = 2 * (tile.MaxStoredKeyLength + tile.MaxAttributesSize)
+	// maxCatalogScanCount bounds the scans of the catalog that a node runs at a time. Every listing of a bucket may
+	// start at one shard, and thousands of runnable scans would delay its node's heartbeats.
+	maxCatalogScanCount = 8
 )
 
 var errScanMemory = protocol.NewError(protocol.StatusOverloaded, "too many listings are running")

@@ -103,15 +103,17 @@ type Service struct {
 	// expansionWindow has one unit for each of maxExpandingTileCount.
 	expansionWindow *sched.Semaphore
 	scanMemory      *sched.Semaphore
-	writes          activityMeter
-	readRates       *ratelimit.Limiter
-	removedUploads  removedUploads
-	emptied         emptiedDirectories
-	mapChanged      sched.Signal
-	indexShrunk     sched.Signal
-	refusals        refusalMonitor
-	ordering        *ordering.Node
-	handlers        map[rpc.Method]shardHandler
+	// catalogScans has one unit for each of maxCatalogScanCount.
+	catalogScans   *sched.Semaphore
+	writes         activityMeter
+	readRates      *ratelimit.Limiter
+	removedUploads removedUploads
+	emptied        emptiedDirectories
+	mapChanged     sched.Signal
+	indexShrunk    sched.Signal
+	refusals       refusalMonitor
+	ordering       *ordering.Node
+	handlers       map[rpc.Method]shardHandler
 
 	mutex    sync.RWMutex
 	replicas map[clustermap.ShardID]*shardReplica
@@ -135,6 +137,7 @@ func NewService(config Config) *Service {
 			BackgroundMemory: config.Memory.NewAccount(),
 		},
 		stagingWindow:   sched.NewSemaphore(config.Scheduler, stagingWindow),
+		catalogScans:    sched.NewSemaphore(config.Scheduler, maxCatalogScanCount),
 		scanMemory:      sched.NewSemaphore(config.Scheduler, scanMemorySize),
 		expansionWindow: sched.NewSemaphore(config.Scheduler, maxExpandingTileCount),
 		writes:          activityMeter{governor: config.Governor},

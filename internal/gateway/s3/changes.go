@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -61,19 +62,29 @@ func (r *request) readChanges() error {
 	}
 }
 
-// extendChangePage appends the next page to a small one, and reserves work memory for it.
-func (r *request) extendChangePage(small client.ChangePage, options client.ChangeOptions) (page client.ChangePage, err error) {
+// extendChangePage appends the next page to a small one. If that is refused, a small page that has advanced the cursor
+// is the result, so that an overload wastes no scan.
+func (r *request) extendChangePage(small client.ChangePage, options client.ChangeOptions) (client.ChangePage, error) {
+	hasAdvanced := options.Cursor != "" && small.Cursor != options.Cursor
+	options.Cursor, options.Wait = small.Cursor, 0
+	page, err := r.readLargeChangePage(options)
+	if hasAdvanced && (errors.Is(err, errTooManyFeedReaders) || errors.Is(err, client.ErrOverloaded)) {
+		return small, nil
+	}
+	page.Changes = append(small.Changes, page.Changes...)
+	return page, err
+}
+
+// readLargeChangePage reserves work memory for its result.
+func (r *request) readLargeChangePage(options client.ChangeOptions) (none client.ChangePage, _ error) {
 	if !r.server.changePages.Acquire(r.connection.ctx, 1, reserveTimeout) {
-		return page, errTooManyFeedReaders
+		return none, errTooManyFeedReaders
 	}
 	defer r.server.changePages.Release(1)
 	if err := r.connection.reserveWorkMemory(changePageMemory, reserveTimeout); err != nil {
-		return page, err
+		return none, err
 	}
-	options.Cursor, options.Wait = small.Cursor, 0
-	page, err = r.server.store.ReadChanges(r.connection.ctx, r.bucket, options)
-	page.Changes = append(small.Changes, page.Changes...)
-	return page, err
+	return r.server.store.ReadChanges(r.connection.ctx, r.bucket, options)
 }
 
 func parseChangeOptions(query sigv4.Fields) (client.ChangeOptions, error) {

@@ -19,6 +19,8 @@ func (s *backlogStore) ReadChanges(ctx context.Context, _ string, options client
 	switch {
 	case options.Cursor == "end":
 		return client.ChangePage{}, nil
+	case protocol.HasSmallPage(ctx) && options.Cursor == "middle":
+		return client.ChangePage{Cursor: "middle", HasMore: true}, nil
 	case protocol.HasSmallPage(ctx):
 		return client.ChangePage{Changes: []client.Change{{Slide: "small/"}}, Cursor: "middle", HasMore: true}, nil
 	}
@@ -42,7 +44,9 @@ func TestFewLargeFeedPagesAreFetchedAtATime(t *testing.T) {
 		writeText(t, socket, gateway.formatHead(adminKey, "GET", "/tiles?changes&cursor=start"))
 		go func() { responses <- gateway.readResponse(socket, "GET") }()
 	}
-	checkEqual(t, "first outcome", (<-responses).outcome, "503 SlowDown")
+	first := <-responses
+	checkEqual(t, "whether the first response is only the small page", strings.Contains(first.body, `"cursor":"middle"`), true)
+	gateway.checkRequest("503 SlowDown", adminKey, "GET", "/tiles?changes&cursor=middle", "")
 	gateway.checkRequest("200", adminKey, "GET", "/tiles?changes&cursor=end", "")
 	gateway.checkRequest("200", adminKey, "GET", "/tiles?list-type=2&max-keys=1", "")
 	store.openGate()

@@ -45,7 +45,7 @@ type LogServer struct {
 	// recoveries is that of the last map that a reader has used.
 	recoveries atomic.Pointer[recoverySummary]
 
-	// syncLock is held during a sync, and guards lastSync.
+	// syncLock is held during a sync or the opening, and guards lastSync.
 	syncLock *sched.Semaphore
 	lastSync syncResult
 }
@@ -118,6 +118,14 @@ func (l *LogServer) removeOldRecords() error {
 
 // open precedes the first cursor. From then on, every change is in an outbox.
 func (l *LogServer) open() error {
+	if l.log.GetExtent().IsOpen {
+		return nil
+	}
+	// The first readers share one call to each shard.
+	if !l.syncLock.Acquire(context.Background(), 1, callTimeout) {
+		return protocol.NewError(protocol.StatusUnavailable, "the change feed was not opened within %v", callTimeout)
+	}
+	defer l.syncLock.Release(1)
 	if l.log.GetExtent().IsOpen {
 		return nil
 	}

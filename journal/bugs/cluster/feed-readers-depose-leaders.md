@@ -7,8 +7,11 @@
 **Fix.** `feed.ReadSlots`: a node runs one long scan, one short scan and one description at a time, and refuses a read after a wait of 1 s. No slot is held during a call to another node,
 during the wait for a change, or during a sync.
 
+The same mistake was in two more places. Each of the first readers of a feed called every shard to open it, and they now share one round. Scans of the catalog had no admission, and a node now runs eight at a time.
+The leaders' deletes, restores and listings of retained tiles still have only the transport's limit of 16,384 handlers.
+
 **Result.** The tester's script, once on a busy machine: 0 of 2,554 puts failed, and there was no election. The same with `present`: 0 of 2,556.
 
 **Cost.** Readers that catch up get one core. In that run they got 1,227 pages in 20 s, and 3,574 requests got 503; before, 94% did. Each partition still decodes the whole log.
 
-**Test.** `TestBusyFeedRefusesOnlyTheReadersThatCatchUp`.
+**Tests.** `shard/feed_slots_test.go` and `TestFirstReadersOfTheFeedShareItsOpening`.
