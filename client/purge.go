@@ -178,7 +178,12 @@ func (c *Client) purgeOnce(ctx context.Context, request protocol.PurgeRequest) (
 			return result, nil
 		}
 		request.AcceptsBound = clusterMap.HasLevel(clustermap.Level3)
-		if running, err = c.pollPurge(ctx, running, request, versionBounds, &result); err != nil {
+		boundCount := len(versionBounds)
+		// The bound is the fence of a purge: the check sees each retained tile that the next poll may erase.
+		if running, err = c.pollPurge(ctx, running, request, versionBounds, &result); err == nil && len(versionBounds) > boundCount {
+			err = router.RunFenceCheck(ctx)
+		}
+		if err != nil {
 			return PurgeResult{}, err
 		}
 		if len(running) > 0 {

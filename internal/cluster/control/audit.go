@@ -53,7 +53,11 @@ func (a *Agent) auditAdminRequest(sender rpc.Sender, request AdminRequest) (Admi
 		a.config.Audit.AddAct(event, nil)
 		return response, err
 	}
-	a.config.Audit.AddAct(event, listArguments(request))
+	arguments := listArguments(request)
+	if request.Action == FailOver {
+		arguments["put_in_force"] = describeFailover(before, a.state.Load(), request)
+	}
+	a.config.Audit.AddAct(event, arguments)
 	return response, err
 }
 

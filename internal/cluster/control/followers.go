@@ -251,7 +251,7 @@ func (t followerTable) summarizeBackup(name clustermap.FollowerName) (summary cl
 	return summary
 }
 
-func (a *Agent) handleFollowerRequest(accessKey string, request protocol.FollowerRequest) (response protocol.MapResponse, _ error) {
+func (a *Agent) handleFollowerRequest(accessKey string, request protocol.FollowerRequest) (response protocol.MapResponse) {
 	err, name := a.UpdateCredentials(accessKey), request.Follower.FollowerName
 	credential := a.GetMap().Credentials[accessKey]
 	mayFollow := credential.MayImport(name.Bucket, name.Prefix) && credential.AllowsPrefix(clustermap.VerbWrite, name.Bucket, name.Prefix)
@@ -266,5 +266,5 @@ func (a *Agent) handleFollowerRequest(accessKey string, request protocol.Followe
 	} else {
 		response.Outcome, response.Follower = result.Outcome, result.Follower
 	}
-	return response, nil
+	return response
 }

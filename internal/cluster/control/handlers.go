@@ -24,7 +24,7 @@ func (a *Agent) addHandlers() {
 	rpc.HandleJSONFrom(server, rpc.MethodAdminister, a.auditAdminRequest)
 	rpc.HandleJSON(server, rpc.MethodRecordCounters, a.handleCounters)
 	rpc.HandleJSON(server, rpc.MethodGetMap, a.handleGetMap)
-	rpc.HandleJSON(server, rpc.MethodUpdateFollower, a.handleFollowerRequest)
+	rpc.HandleJSONFrom(server, rpc.MethodUpdateFollower, a.auditFollowerRequest)
 	rpc.HandleJSONFrom(server, rpc.MethodListLegalHolds, a.auditLegalHoldListing)
 	rpc.HandleJSONFrom(server, rpc.MethodChangeBucket, a.auditBucketRequest)
 }

@@ -61,6 +61,7 @@ var Actions = []Action{
 	ActionJoinNode, ActionReloadNode, ActionRenewCertificate, ActionRecover, ActionDiscardRecords, ActionCopyCredentials, ActionListLegalHolds, ActionReadStatus, ActionGap, ActionUnknown,
 	"create_credential", "revoke_credential", "list_credentials", "change_settings", "finalize_upgrade", "confirm_time",
 	"drain_node", "undrain_node", "remove_node", "hold_nodes", "start_rebalance", "cancel_rebalance", "fail_over", "reset_backup",
+	"follow", "store_standby",
 }
 
 // IsAdministrative reports whether the action is not one on tiles.

@@ -1,6 +1,7 @@
 package auditcopy
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -93,8 +94,22 @@ func (c *Copier) checkPurge(ctx context.Context, key string) (purge pendingPurge
 	} else if err != nil {
 		return purge, false, err
 	}
-	retained, err := c.Store.ListRetained(ctx, c.DestinationBucket, client.Selection{Prefix: purge.Prefix, IsPartial: !purge.IsWholeName})
-	return purge, len(retained) == 0, err
+	if err = c.checkNotRetained(ctx, purge); errors.Is(err, errRetained) {
+		return purge, false, nil
+	}
+	return purge, err == nil, err
+}
+
+var errRetained = errors.New("the destination retains a tile under the prefix of a purge")
+
+func (c *Copier) checkNotRetained(ctx context.Context, purges ...pendingPurge) error {
+	for _, purge := range purges {
+		retained, err := c.Store.ListRetained(ctx, c.DestinationBucket, client.Selection{Prefix: purge.Prefix, IsPartial: !purge.IsWholeName})
+		if err != nil || len(retained) > 0 {
+			return cmp.Or(err, errRetained)
+		}
+	}
+	return nil
 }
 
 // runPurges leaves purges in the queue while a node may still have their tiles.
@@ -107,7 +122,12 @@ func (c *Copier) runPurges(ctx context.Context, purges []pendingPurge) error {
 	if err := router.RunFenceCheck(ctx); err != nil {
 		return err
 	}
-	results, err := c.Store.PurgeBatch(ctx, c.DestinationBucket, slices.Compact(prefixes), !purges[0].IsWholeName)
+	// A follower may delete a tile at any time.
+	checked := router.WithTargetCheck(ctx, func() error { return c.checkNotRetained(ctx, purges...) })
+	results, err := c.Store.PurgeBatch(checked, c.DestinationBucket, slices.Compact(prefixes), !purges[0].IsWholeName)
+	if errors.Is(err, errRetained) {
+		return nil
+	}
 	if err != nil {
 		return err
 	} else if pending := results[0].PendingNodes; len(pending) > 0 {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"testing"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/testing/clustertest"
 	"stripeseal/internal/tools/localcluster"
@@ -51,5 +53,14 @@ func TestPurgeWaitsForRetainedTilesAndHolds(t *testing.T) {
 		if requireNoError(listError, err); len(pending.Tiles) != 3-index || len(retained) != 1 {
 			t.Fatalf("%d purges are pending and %d slides retained, expected %d and 1", len(pending.Tiles), len(retained), 3-index)
 		}
+	}
+
+	// The first fence check of this purge follows its look at the retained tiles.
+	event := audit.Event{Action: audit.ActionPurgeReceipt, Bucket: "slides", Slide: "racing/", Detail: "{}"}
+	_, err = store.Put(ctx, "slides", client.Tile{Key: "racing/1", Data: []byte("pixels")})
+	requireNoError(err, copier.queuePurge(ctx, &audit.Record{LastAt: purgedAt, Event: event}, "racing"))
+	requireNoError(copier.RepeatPurges(router.WithFenceCheck(ctx, sync.OnceValue(func() error { return store.Delete(ctx, "slides", "racing/1") })), time.Now()))
+	if retained, err := store.ListRetained(ctx, "slides", client.Selection{Prefix: "racing/"}); err != nil || len(retained) != 1 {
+		t.Fatalf("the retained slides are %+v with %v, expected the one that was deleted during the purge", retained, err)
 	}
 }

@@ -19,3 +19,12 @@ func TestTileWithoutAnMD5IsRepairedOnlyWithItsSize(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPastVersionIsKeptAsNewer(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for offset, expected := range map[time.Duration]bool{-time.Minute: true, time.Minute: false} {
+		if isKept := isKeptAsNewer(newNewerError(s3client.Entry{ModifiedAt: now.Add(offset)}, now)); isKept != expected {
+			t.Errorf("a version that is dated %v from now is given up: %v, expected %v", offset, isKept, expected)
+		}
+	}
+}

@@ -263,3 +263,25 @@ func testSuspensionCopiesRevocations(p *sitePair) {
 		p.t.Fatalf("the failover printed %q, expected the suspension and only the kept credential", output)
 	}
 }
+
+func testFollowerActsAreAudited(p *sitePair) {
+	const accessKey = "AUDITED0000000000000"
+	requireNoError(p.t, p.backup.store.CreateBucket(p.t.Context(), p.bucket))
+	credential := clustermap.Credential{SecretKey: strings.Repeat("s", 16), Verbs: []clustermap.Verb{clustermap.VerbRead}, Bucket: p.bucket}
+	record := clustermap.Follower{FollowerName: clustermap.FollowerName{Bucket: p.bucket, Partition: 1, PartitionCount: 1}, Owner: "test"}
+	for sequence := range uint64(3) {
+		request := protocol.FollowerRequest{Follower: record, IsClaim: sequence == 0}
+		if request.Follower.Sequence = sequence; !request.IsClaim {
+			request.Standby = &protocol.Standby{Credentials: map[string]clustermap.Credential{accessKey: credential}}
+		}
+		_, err := p.backup.store.UpdateFollower(p.t.Context(), request)
+		requireNoError(p.t, err)
+	}
+	p.backup.administer(p.t, control.AdminRequest{Action: control.FailOver, Bucket: p.bucket})
+	for action, expected := range map[string]string{"follow": `"bucket":"` + p.bucket + `"`, "store_standby": accessKey, "fail_over": accessKey} {
+		p.waitForBackup("the audit log has "+action, func(status.Backup) bool {
+			output := p.backup.runCommand(p.t, "audit", "--action", action, "--json")
+			return strings.Contains(output, expected) && !strings.Contains(output, credential.SecretKey)
+		})
+	}
+}
