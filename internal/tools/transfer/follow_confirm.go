@@ -5,10 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
 )
@@ -67,6 +72,25 @@ func (f *follower) runAsOwner(ctx context.Context, run func(context.Context) err
 			return nil
 		})
 	}, run)
+}
+
+// fenceFormerOwner follows a claim. A write that the former owner has confirmed and sent may still arrive, after the source
+// has deleted its key and this process has found nothing to delete. Its slide was saved as incomplete before it was sent.
+func (f *follower) fenceFormerOwner(ctx context.Context, stored *clustermap.FollowerProgress) {
+	// Such a write has expired by then.
+	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
+	defer cancel()
+	slides := slices.DeleteFunc(slices.Clone(stored.IncompleteSlides), func(incomplete clustermap.IncompleteSlide) bool {
+		return incomplete.ChangedAt.Before(stored.CompleteUntil.Add(-retryTimeout))
+	})
+	failures := make([]error, len(slides))
+	sched.RunLimited(sched.Real{}, len(slides), listingConcurrency, func(index int) {
+		// Without its end, the prefix of a Deep Zoom slide includes the descriptor.
+		failures[index] = f.store.FencePrefix(ctx, f.Destination.Bucket, max(strings.TrimSuffix(slides[index].Slide, tile.DeepZoomSuffix), f.Destination.Prefix))
+	})
+	if err := cmp.Or(failures...); err != nil {
+		f.Logger.Warn("a late write of the former follower is not fenced", "error", err)
+	}
 }
 
 // confirmSource precedes each overwrite, delete and release. It is safe for concurrent use during a round.

@@ -14,6 +14,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/transport/protocol"
 )
@@ -307,5 +308,25 @@ func testLateMetadataUnderARetention(p *sitePair) {
 	p.waitForBackup("the late overwrite is denied", func(backup status.Backup) bool { return backup.FailedTileCount == 1 })
 	if content, _, err := p.backup.store.Get(ctx, p.bucket, "timely.zarr/zarr.json"); string(content) != "second" {
 		p.t.Fatalf("the backup has %q and %v, expected the second version", content, err)
+	}
+}
+
+// The test's own put is the former owner's copy, which has passed its check before the next process starts.
+func testLateWriteOfFormerOwner(p *sitePair) {
+	p.putTiles(p.main, "first", "a/1")
+	p.putTiles(p.main, "first", "b/1")
+	p.copyOnce(nil)
+	isFirst := true
+	ctx := router.WithFenceCheck(p.t.Context(), func() error {
+		if !isFirst {
+			return errUnclaimed
+		}
+		isFirst = false
+		p.copyOnce(nil)
+		return nil
+	})
+	_, err := p.backup.store.Put(ctx, p.bucket, client.Tile{Key: "a/2", Condition: client.Condition{IfAbsent: true}})
+	if stored := p.listVersions(p.backup, ""); stored["a/2"] != "" {
+		p.t.Fatalf("the late put returned %v and the backup has %q, expected that it lacks a/2", err, stored)
 	}
 }

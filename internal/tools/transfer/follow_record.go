@@ -76,6 +76,9 @@ func (f *follower) claimRecord(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if f.Deletes {
+		f.fenceFormerOwner(ctx, &stored.Progress)
+	}
 	if err := f.loadProgress(stored.Progress, presentCursor, previous == nil, hasTiles); err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"sync"
 
@@ -38,8 +37,9 @@ type round struct {
 	roundPlan
 	importer *bucketImporter
 	// foundCount is the source's tiles in the changed ranges.
-	foundCount int64
-	later      laterChanges
+	foundCount       int64
+	later            laterChanges
+	isCopyingMarkers bool
 
 	mutex sync.Mutex
 	// unsettled is the keys that the running pass has passed to bucketImporter.onUnsettled.
@@ -71,6 +71,11 @@ func (f *follower) newRound(ctx context.Context, plan roundPlan) (*round, error)
 }
 
 func (r *round) addUnsettled(key string) {
+	// Only the first step of a round collects markers.
+	if r.isCopyingMarkers && tile.IsCompletionMarker(key) {
+		r.addFailure(key, errUnsettled)
+		return
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.unsettled[key] = true
@@ -84,11 +89,16 @@ func (r *round) addFailure(key string, err error) {
 	if isDelete {
 		key = replaceDirectory(key, r.Destination.Prefix, r.SourceLocation.Prefix)
 	}
-	switch {
-	case !r.ownsKey(key): // Its own partition retries it.
-	case isDelete && isKeyProtected(err) && (!r.mayHaveStaleHold || !errors.Is(err, client.ErrLegalHold)):
+	if !r.ownsKey(key) {
+		return // Its own partition retries it.
+	}
+	isProtected := isDelete && isKeyProtected(err)
+	if isProtected {
 		r.retainedCount++
 		r.protectedDirectories[max(tile.GetLocalityPrefix(key), r.SourceLocation.Prefix)] = true
+	}
+	switch {
+	case isProtected && (!r.mayHaveStaleHold || !errors.Is(err, client.ErrLegalHold)):
 	case isKeptAsNewer(err): // Only during a suspension.
 	case errors.Is(err, errStaleMarker):
 		r.Logger.Warn("a marker was left out", "key", key, "error", err)
@@ -129,38 +139,32 @@ func (r *round) applyChanges(ctx context.Context) error {
 		return err
 	}
 	r.foundCount = r.importer.Summary.FoundCount + int64(len(r.importer.markers.markers))
-	err := r.importer.copyMarkers(ctx, r)
-	r.failUnsettled()
-	return err
+	r.isCopyingMarkers = true
+	return r.importer.copyMarkers(ctx, r)
 }
 
 func (f *follower) newRangeSet() *rangeSet { return &rangeSet{directory: f.SourceLocation.Prefix} }
 
 // mirrorRanges copies before it deletes, so that a renamed tile keeps one name. It passes the markers to addMarker instead.
 func (r *round) mirrorRanges(ctx context.Context, ranges []tile.SlideRange, addMarker func(string, s3client.Entry)) error {
-	for range maxSettlePassCount {
-		listed := keySet{}
-		clear(r.unsettled)
+	for pass := 1; len(ranges) > 0; pass++ {
+		listed, unsettled := keySet{}, r.newRangeSet()
 		if err := r.copyRanges(ctx, ranges, listed, addMarker); err != nil {
 			return err
-		} else if err := r.deleteRanges(ctx, ranges, listed); err != nil || len(r.unsettled) == 0 {
+		} else if err := r.deleteRanges(ctx, ranges, listed); err != nil {
 			return err
 		}
-		unsettled := r.newRangeSet()
 		for key := range r.unsettled {
-			unsettled.addKey(key)
+			if pass < maxSettlePassCount {
+				unsettled.addKey(key)
+			} else {
+				r.importer.AddFailure(key, errUnsettled)
+			}
 		}
+		clear(r.unsettled)
 		ranges = unsettled.ranges
 	}
-	r.failUnsettled()
 	return nil
-}
-
-func (r *round) failUnsettled() {
-	for _, key := range slices.Collect(maps.Keys(r.unsettled)) {
-		r.importer.AddFailure(key, errUnsettled)
-	}
-	clear(r.unsettled)
 }
 
 // copyRanges adds the keys that it finds in the source to listed.

@@ -40,7 +40,7 @@ var followTests = map[string]func(*sitePair){
 	"retention": testRetentionFollowsEarlierChanges, "hold-again": testHoldIsSetAgain, "revoked": testSecondFailoverKeepsARevocation,
 	"recovered": testSourceIsReplacedAfterARecovery, "numbered": testNumberedDirectoriesUnderAPrefix, "imported": testImportedTilesAreCurrent,
 	"states": testImportKeepsStates, "mixed": testImportCompletesNoMixedSlide, "export": testExportKeepsStates, "retained-states": testStatesUnderARetention,
-	"audit": testFollowerActsAreAudited, "late-metadata": testLateMetadataUnderARetention, "late-change": testSlideChangesDuringItsRound, "multipart": testMultipartObjectUnderARetention,
+	"late-write": testLateWriteOfFormerOwner, "audit": testFollowerActsAreAudited, "late-metadata": testLateMetadataUnderARetention, "late-change": testSlideChangesDuringItsRound, "multipart": testMultipartObjectUnderARetention,
 	"release": testDeleteWaitsForItsRelease, "suspended": testSuspensionCopiesRevocations,
 }
 
