@@ -22,9 +22,9 @@ type Upload struct {
 	TLSCA       string        `name:"tls-ca" env:"STRIPESEAL_CA_FILE" placeholder:"FILE" help:"CA certificates for https; the default is the system's."`
 	Timeout     time.Duration `default:"2m" help:"How long a failed request is retried."`
 	Watch       bool          `help:"Keep running, and upload each slide once its marker or its descriptor shows that it is finished."`
-	Marker      string        `default:"_SUCCESS" help:"The file that the scanner writes last into a slide. With a *, it is beside the slide, whose name replaces the *."`
+	Marker      string        `placeholder:"NAME" help:"Upload only slides that have this file, which the scanner writes last. With a *, it is beside the slide, whose name replaces the *. Without this flag, _SUCCESS or a descriptor shows that a slide is finished."`
 	Renamed     bool          `help:"With --watch: the scanner moves or renames each slide into place when it is finished."`
-	Sparse      bool          `help:"Accept slides that lack their descriptor, or tiles which it implies. With --watch, it needs a marker or --renamed."`
+	Sparse      bool          `help:"Accept slides that lack tiles which their descriptor implies, or their .dzi file. With --watch, it needs a marker or --renamed."`
 }
 
 // Run uploads the directory.
@@ -37,7 +37,7 @@ func (c *Upload) Run(ctx context.Context) (err error) {
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return fmt.Errorf("upload requires the environment variables %s and %s", AccessKeyVariable, SecretKeyVariable)
 	}
-	if strings.Trim(c.Marker, ".*") == "" || strings.ContainsAny(c.Marker, `/\`) {
+	if c.Marker != "" && strings.Trim(c.Marker, ".*") == "" || strings.ContainsAny(c.Marker, `/\`) {
 		return fmt.Errorf("--marker is %q; expected a file name", c.Marker)
 	}
 	if config.Bucket, job.Prefix, err = tile.ParseLocation(c.Destination); err != nil {

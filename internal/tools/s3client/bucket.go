@@ -24,6 +24,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
@@ -42,6 +43,9 @@ const (
 	unavailableAvoidanceTime = 10 * time.Second
 	maxIdleConnectionCount   = 1024
 )
+
+// linkErrorCodes have the status 400, and mean that the body of a request was stalled, truncated or damaged.
+var linkErrorCodes = []string{"RequestTimeout", "IncompleteBody", "XAmzContentSHA256Mismatch", "BadDigest"}
 
 // Config selects a bucket. Requests are path-style.
 type Config struct {
@@ -179,6 +183,9 @@ func isRetryable(err error) bool {
 	}
 	_, isSent := errors.AsType[*smithyhttp.ResponseError](err)
 	status := getStatusCode(err)
+	if failure, hasCode := errors.AsType[smithy.APIError](err); hasCode && slices.Contains(linkErrorCodes, failure.ErrorCode()) {
+		return true
+	}
 	return isSent && (errors.Is(err, io.ErrUnexpectedEOF) || status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
 		status >= http.StatusInternalServerError && status != http.StatusNotImplemented)
 }

@@ -56,7 +56,7 @@ func (b *Bucket) exchangeBodies(ctx context.Context, target *endpoint, method, q
 	if response.StatusCode != http.StatusOK {
 		failure := struct{ Code, Message string }{Code: response.Status}
 		_ = xml.Unmarshal(content, &failure) // A proxy's error has only a status.
-		if err = fmt.Errorf("%s: %s", failure.Code, failure.Message); slices.Contains([]string{"RequestTimeout", "IncompleteBody", "XAmzContentSHA256Mismatch"}, failure.Code) {
+		if err = fmt.Errorf("%s: %s", failure.Code, failure.Message); slices.Contains(linkErrorCodes, failure.Code) {
 			response.StatusCode = http.StatusRequestTimeout // The link has failed, so the request is retried.
 		}
 	}

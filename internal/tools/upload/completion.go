@@ -39,11 +39,11 @@ type markedDirectory struct {
 // planMarkers sets s.directories, innermost first, and returns the files that no marker's verification covers.
 func (s *slide) planMarkers() (unmarked []*file) {
 	files, selected, byName := s.indexFiles(), tile.SlideSet{}, map[string]*markedDirectory{}
-	if s.layout != layoutFile && !s.isBesideMarkedSlide && len(files) > 0 {
+	if s.layout != layoutFile && !s.isBesideMarkedSlide && s.withheldReason == nil && s.hasFileInside() {
 		for key := range files {
 			selected.AddKey(s.name, key)
 		}
-		if s.isPyramid() && s.name != "" {
+		if s.isTree() && s.name != "" {
 			selected.AddSlide(s.name)
 		}
 	}
@@ -75,7 +75,7 @@ func (s *slide) planMarkers() (unmarked []*file) {
 		return unmarked
 	}
 	outermost.outerFiles, outermost.inner = unmarked, s.directories[:len(s.directories)-1]
-	outermost.isShared = !s.isPyramid() && (outermost.innerMarkerCount > 0 || s.mayHoldOtherSlides())
+	outermost.isShared = !s.isTree() && (outermost.innerMarkerCount > 0 || s.mayHoldOtherSlides())
 	return nil
 }
 
@@ -89,7 +89,7 @@ func (s *slide) mayHoldOtherSlides() bool {
 	isWholeSlide := func(member *file) bool {
 		return tile.HasWholeSlideExtension(member.key) && (!tile.IsTIFF(member.key) || member.isLarge())
 	}
-	return !s.hasDICOMFile() && (len(s.children) > 0 || slices.ContainsFunc(s.files, isWholeSlide))
+	return s.layout == layoutDirectory && !s.hasDICOMFile() && (len(s.children) > 0 || slices.ContainsFunc(s.files, isWholeSlide))
 }
 
 // selectDirectories returns those that may still get their markers.
@@ -142,9 +142,16 @@ func (u *uploader) completeSlides(ctx context.Context, slides []*slide) error {
 		if len(found.files) == 0 || found.getError() != nil {
 			continue
 		}
-		if rescanned := found.scanSlide(); rescanned.getError() != nil || rescanned.computeFingerprint() != found.computeFingerprint() {
+		rescanned := found.scanSlide()
+		if !slices.EqualFunc(rescanned.children, found.children, func(a, b source) bool { return a.name == b.name }) {
+			found.withheldReason, found.directories = cmp.Or(found.withheldReason, errors.New("its subdirectories have changed")), nil
+		}
+		switch {
+		case rescanned.getError() != nil || rescanned.fingerprint != found.fingerprint:
 			found.setError(errUnfinished)
-		} else if found.isBesideMarkedSlide {
+		case found.withheldReason != nil:
+			u.AddNotice("%q gets no marker, because %v", found.name, found.withheldReason)
+		case found.isBesideMarkedSlide:
 			u.AddNotice("%q gets no marker, because it has none and another numbered directory beside it has", found.name)
 		}
 		for _, directory := range found.directories {
@@ -163,7 +170,7 @@ func (u *uploader) completeSlides(ctx context.Context, slides []*slide) error {
 	}
 	for _, found := range slides {
 		for _, directory := range selectDirectories(found.directories) {
-			if !found.isPyramid() || directory.name == found.name {
+			if !found.isTree() || directory.name == found.name {
 				u.AddSummary(progress.Summary{CompletedCount: 1})
 				u.AddNotice("completed %q", directory.name)
 			}

@@ -97,7 +97,7 @@ func TestUploadCompletesOnlyWhatItHasVerified(t *testing.T) {
 	requireNoError(t, err)
 	requireUpload := func(prefix, names string, isFailure bool, expected map[string]client.SlideState) {
 		t.Helper()
-		config := Config{Directory: writeNamedFiles(t, names), Prefix: prefix, Marker: tile.CompletionMarker}
+		config := Config{Directory: writeNamedFiles(t, names), Prefix: prefix}
 		summary, err := SendSlides(ctx, bucket, config, progress.Observer{
 			OnProgress: func(progress.Summary) {}, OnFailure: func(name string, err error) { t.Log(name, err) }, OnNotice: func(text string) { t.Log(text) },
 		})

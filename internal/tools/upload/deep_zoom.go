@@ -1,80 +1,70 @@
 package upload
 
 import (
-	"bytes"
-	"encoding/binary"
-	"encoding/xml"
 	"fmt"
-	"io"
 	"math/bits"
-	"slices"
 	"strings"
 )
 
-// checkedFormats are those whose end isWholeImage recognizes.
-var checkedFormats = []string{"jpeg", "jpg", "png", "webp"}
+type deepZoomImage struct {
+	Format   string `xml:",attr"`
+	TileSize int    `xml:",attr"`
+	Size     struct {
+		Width  int `xml:",attr"`
+		Height int `xml:",attr"`
+	}
+}
 
-// checkDeepZoom returns nil if the slide has every tile of every level.
-func (s *slide) checkDeepZoom(files fileIndex) error {
-	var image struct {
-		Format   string `xml:",attr"`
-		TileSize int    `xml:",attr"`
-		Size     struct {
-			Width  int `xml:",attr"`
-			Height int `xml:",attr"`
+// checkDeepZoom expects every tile of every level.
+func (i *inspection) checkDeepZoom() error {
+	var image deepZoomImage
+	key := i.getDescriptorKey()
+	if i.byKey[key] == nil {
+		i.addAbsent("its descriptor %q is missing", key)
+		return nil
+	} else if err := i.readDescriptor(key, unmarshalXML, &image); err != nil {
+		return err
+	} else if min(image.Size.Width, image.Size.Height, image.TileSize, len(image.Format)) <= 0 {
+		return fmt.Errorf("its descriptor %q lacks Format, TileSize, Width or Height", key)
+	}
+	i.expectImages(image.Format)
+	length := max(image.Size.Width, image.Size.Height)
+	// With the depth onetile or one, libvips numbers fewer levels from 0. Their last has more tiles than that of a whole pyramid.
+	for _, lastLevel := range []int{bits.Len(uint(divideRoundingUp(length, image.TileSize) - 1)), 0} {
+		if length > image.TileSize && image.findMissingTile(i, lastLevel) == "" {
+			return nil
 		}
 	}
-	if err := files.readDescriptor(s.getDescriptorKey(), unmarshalXML, &image); err != nil {
-		return err
+	if missing := image.findMissingTile(i, bits.Len(uint(length-1))); missing != "" {
+		i.expectFile(missing)
 	}
-	width, height := image.Size.Width, image.Size.Height
-	if min(width, height, image.TileSize, len(image.Format)) <= 0 {
-		return fmt.Errorf("%w: %q lacks Format, TileSize, Width or Height", errNoDescriptor, s.getDescriptorKey())
-	}
-	for level := bits.Len(uint(max(width, height) - 1)); level >= 0; level-- {
-		for row := range divideRoundingUp(height, image.TileSize) {
-			for column := range divideRoundingUp(width, image.TileSize) {
-				if err := files.requireFile(fmt.Sprintf("%s%d/%d_%d.%s", s.name, level, column, row, image.Format)); err != nil {
-					return err
+	return nil
+}
+
+// findMissingTile returns an empty key if there is none.
+func (d *deepZoomImage) findMissingTile(i *inspection, lastLevel int) string {
+	width, height := d.Size.Width, d.Size.Height
+	for level := lastLevel; level >= 0; level-- {
+		for row := range divideRoundingUp(height, d.TileSize) {
+			for column := range divideRoundingUp(width, d.TileSize) {
+				if key := fmt.Sprintf("%s%d/%d_%d.%s", i.name, level, column, row, d.Format); i.byKey[key] == nil {
+					return key
 				}
 			}
 		}
 		width, height = divideRoundingUp(width, 2), divideRoundingUp(height, 2)
 	}
-	if !slices.Contains(checkedFormats, strings.ToLower(image.Format)) {
-		return fmt.Errorf("%w: the end of a tile of the format %q cannot be recognized", errNoDescriptor, image.Format)
-	}
-	s.isWholeFile = func(key string, content []byte) bool {
-		return !strings.HasSuffix(key, "."+image.Format) || isWholeImage(content)
-	}
-	return nil
+	return ""
 }
 
-// unmarshalXML ignores the declared encoding, because content has been converted to UTF-8.
-func unmarshalXML(content []byte, value any) error {
-	decoder := xml.NewDecoder(bytes.NewReader(content))
-	decoder.CharsetReader = func(_ string, input io.Reader) (io.Reader, error) { return input, nil }
-	return decoder.Decode(value)
-}
-
-// isWholeImage is false for a proper prefix of a JPEG, PNG or WebP file, also if preallocated zeros follow it,
-// except in WebP.
-func isWholeImage(content []byte) bool {
-	written := bytes.TrimRight(content, "\x00")
-	hasSignature := func(signature string) bool {
-		return strings.HasPrefix(signature, string(written[:min(len(written), len(signature))]))
+// expectImages takes the extension of the tiles, without its dot.
+func (i *inspection) expectImages(format string) {
+	if !hasImageExtension("." + format) {
+		i.unknownEnd = fmt.Errorf("the end of a tile of the format %q cannot be recognized", format)
 	}
-	switch {
-	case hasSignature("\xff\xd8\xff"):
-		// Compressed data has neither marker, but an embedded thumbnail has both.
-		const startOfScan, endOfImage = "\xff\xda", "\xff\xd9"
-		end := bytes.LastIndex(written, []byte(endOfImage))
-		return end >= 0 && !bytes.Contains(written[end:], []byte(startOfScan))
-	case hasSignature("\x89PNG"):
-		return bytes.Contains(written, []byte("IEND\xae\x42\x60\x82"))
-	case hasSignature("RIFF"):
-		const headerSize = 8
-		return len(written) > headerSize && len(content)-headerSize >= int(binary.LittleEndian.Uint32(content[4:]))
+	for _, found := range i.files {
+		if strings.HasSuffix(found.key, "."+format) {
+			found.isWhole = isWholeTile
+		}
 	}
-	return true
 }

@@ -1,137 +1,117 @@
 package upload
 
 import (
-	"bytes"
-	"encoding/json"
-	"encoding/xml"
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"stripeseal/internal/tools/sourcefile"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"stripeseal/internal/base/tile"
 )
 
 // This file decides whether a scanner has finished a slide. No elapsed time counts as evidence.
 
-// errNoDescriptor means that the files of a slide show neither that it is finished nor that it is not.
-var errNoDescriptor = errors.New("no descriptor implies its files")
+var errTemporary = errors.New("its name is temporary, so it is unfinished; rename or remove it")
 
-// listMarkerPaths returns where the scanner's marker of a slide may be.
+// listMarkerPaths returns where the scanner's marker of only this slide may be.
 func (s source) listMarkerPaths(pattern string) []string {
 	parent := filepath.Dir(s.path)
-	switch {
-	case strings.Contains(pattern, "*"):
-		return []string{filepath.Join(parent, strings.ReplaceAll(pattern, "*", filepath.Base(s.getBasePath())))}
-	case s.layout == layoutFile:
-		return []string{filepath.Join(parent, pattern)}
+	expandPattern := func(name string) string { return filepath.Join(parent, strings.ReplaceAll(pattern, "*", name)) }
+	switch isBeside := strings.Contains(pattern, "*"); {
+	case isBeside && s.descriptorName != "":
+		return []string{expandPattern(strings.TrimSuffix(s.descriptorName, filepath.Ext(s.descriptorName))), expandPattern(s.descriptorName)}
+	case s.isMarker:
+		return []string{s.path}
+	case isBeside || s.layout == layoutFile:
+		return []string{expandPattern(filepath.Base(s.path))}
 	case s.isOnlyPyramid:
 		return []string{filepath.Join(s.path, pattern), filepath.Join(parent, pattern)}
 	}
 	return []string{filepath.Join(s.path, pattern)}
 }
 
-// checkMarker returns nil if the slide has a marker. One that is older than a file is from an earlier scan.
-func (s *slide) checkMarker(pattern string) error {
-	paths := s.listMarkerPaths(pattern)
+// shareMarker lets the marker of a directory cover the slides in it, unless the scanner marks those one by one.
+func (s *slide) shareMarker() {
+	if len(s.children) == 0 {
+		return
+	}
+	paths := slices.DeleteFunc(slices.Concat(s.listMarkerPaths(s.markerPattern), s.outerMarkerPaths), func(path string) bool {
+		_, err := os.Stat(path)
+		return err != nil
+	})
+	if len(paths) == 0 || slices.ContainsFunc(s.children, func(child source) bool { return !child.isOnlyPyramid && child.hasMarker() }) {
+		return
+	}
+	for index, child := range s.children {
+		if !child.isPyramid() || child.isOnlyPyramid {
+			s.children[index].outerMarkerPaths = paths
+		}
+	}
+}
+
+// checkMarker returns nil if the slide has a marker. One that is older than a file is from an earlier scan. hasAllFiles means
+// that a descriptor shows that no file is missing.
+func (s *slide) checkMarker(hasAllFiles bool) error {
+	paths := slices.Concat(s.listMarkerPaths(s.markerPattern), s.outerMarkerPaths)
 	failure := fmt.Errorf("the marker %q does not exist", paths[0])
 	for _, path := range paths {
 		marker, err := os.Stat(path)
-		if err != nil {
+		if err != nil || marker.IsDir() {
 			continue
 		}
-		index := slices.IndexFunc(s.files, func(found *file) bool { return found.modifiedAt > marker.ModTime().UnixNano() })
-		if index < 0 {
+		index := slices.IndexFunc(s.files, func(found *file) bool {
+			return found.modifiedAt > marker.ModTime().UnixNano() && !tile.IsCompletionMarker(found.key)
+		})
+		// A copy that preserves times may bring the marker first. It restores the time of a directory when that is finished.
+		isCopying := !hasAllFiles && min(s.lastArrivalAt, s.lastDirectoryChangeAt) > getArrivalTime(marker)
+		switch {
+		case index >= 0:
+			failure = fmt.Errorf("%q is newer than the marker %q", s.files[index].path, path)
+		case isCopying:
+			failure = fmt.Errorf("files have arrived after the marker %q; if their copy has ended, write the marker again", path)
+		default:
 			return nil
 		}
-		failure = fmt.Errorf("%q is newer than the marker %q", s.files[index].path, path)
 	}
 	return failure
 }
 
-// checkFinished returns why a slide cannot be uploaded yet, or nil. It may set found.isWholeFile.
+// checkFinished returns why a slide cannot be uploaded yet, or nil. It sets isWhole in its tiles.
 func (c *Config) checkFinished(found *slide) error {
-	markerError := found.checkMarker(c.Marker)
-	// Without Watches, the command itself states that the slides are finished. A partial copy of a slide can have its marker.
-	isStated := !c.Watches || c.IsRenamed || markerError == nil
-	if isStated && c.IsSparse {
-		return nil
+	if len(found.temporaryPaths) > 0 {
+		err := fmt.Errorf("%q: %w", found.temporaryPaths[0], errTemporary)
+		if !found.mayHoldOtherSlides() {
+			return err
+		}
+		found.withheldReason = err
 	}
-	err := errNoDescriptor
-	switch found.layout {
-	case layoutDeepZoom:
-		err = found.checkDeepZoom(found.indexFiles())
-	case layoutZarr:
-		err = found.checkZarr(found.indexFiles())
+	findings, err := found.inspectDescriptor()
+	if err != nil {
+		return err
+	} else if findings.absent != nil && !c.IsSparse {
+		return fmt.Errorf("%w; if the scanner omits that, as it may a blank tile, pass --sparse", findings.absent)
 	}
+	missingFiles := cmp.Or(findings.absent, findings.undescribed)
+	markerError := found.checkMarker(missingFiles == nil)
 	switch {
-	case isStated && (err == nil || errors.Is(err, errNoDescriptor)):
+	case markerError == nil || c.IsRenamed && c.Marker == "":
 		return nil
-	case isStated:
-		return fmt.Errorf("%w; if the scanner omits blank tiles or the descriptor, pass --sparse", err)
-	case err == nil && slices.ContainsFunc(found.files, (*file).isLarge):
-		err = errors.New("the end of a file of 8 MiB or more cannot be recognized")
-	case err == nil && len(found.temporaryPaths) == 0:
+	case c.Marker != "" && !slices.ContainsFunc(found.files, func(member *file) bool { return !member.isOfChild }):
+		found.files = nil // The slides in it have their own markers.
 		return nil
-	case err == nil:
-		err = fmt.Errorf("it has the temporary file %q", found.temporaryPaths[0])
-	}
-	return fmt.Errorf("%w, and %w", err, markerError)
-}
-
-// fileIndex has the files of a slide by key.
-type fileIndex map[string]*file
-
-func (s *slide) indexFiles() fileIndex {
-	files := make(fileIndex, len(s.files))
-	for _, found := range s.files {
-		files[found.key] = found
-	}
-	return files
-}
-
-func (i fileIndex) requireFile(key string) error {
-	if found := i[key]; found == nil || found.size == 0 {
-		return fmt.Errorf("its descriptor implies %q, which is missing or empty", key)
+	case c.Marker != "":
+		return markerError
+	case findings.unknownEnd != nil:
+		return fmt.Errorf("%w, and %w; if it is finished, write that marker or pass --renamed", findings.unknownEnd, markerError)
+	case !c.Watches: // The command itself states that the scanner has ended.
+		return nil
+	case missingFiles != nil:
+		return fmt.Errorf("%w, and %w", missingFiles, markerError)
+	case c.IsSparse:
+		return markerError
 	}
 	return nil
-}
-
-// readDescriptor decodes a file in UTF-8, or in UTF-16 with a byte order mark. Its errors match errNoDescriptor,
-// unless the file is missing or truncated.
-func (i fileIndex) readDescriptor(key string, unmarshal func([]byte, any) error, descriptor any) error {
-	const maxDescriptorSize = 16 << 20
-	found := i[key]
-	if found == nil {
-		return fmt.Errorf("its descriptor %q is missing", key)
-	} else if found.size > maxDescriptorSize {
-		return errNoDescriptor
-	}
-	content := make([]byte, found.size, found.size+1)
-	err := sourcefile.Read(found.path, content)
-	if err == nil {
-		content, _, err = transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), content)
-	}
-	if err == nil {
-		err = unmarshal(content, descriptor)
-	}
-	_, isBrokenXML := errors.AsType[*xml.SyntaxError](err)
-	brokenJSON, _ := errors.AsType[*json.SyntaxError](err)
-	if isBrokenXML || errors.Is(err, io.EOF) || brokenJSON != nil && int(brokenJSON.Offset) >= len(bytes.TrimRight(content, "\x00")) {
-		return fmt.Errorf("its descriptor %q is truncated or malformed: %w", key, err)
-	} else if err != nil {
-		return fmt.Errorf("%w: read %q: %w", errNoDescriptor, found.path, err)
-	}
-	return nil
-}
-
-// divideRoundingUp returns the number of tiles or parts of partLength that cover length.
-func divideRoundingUp(length, partLength int) int {
-	return length/partLength + min(length%partLength, 1)
 }

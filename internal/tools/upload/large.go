@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/md5"
 	"fmt"
+	"io"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,13 +22,16 @@ const (
 
 func (f *file) isLarge() bool { return f.size >= minPartSize }
 
-// visitParts calls visit concurrently, and sets f.etag. An error of the file is also set in its slide.
-func (f *file) visitParts(parent context.Context, visit func(ctx context.Context, index int, content, digest []byte) error) error {
+// visitParts calls visit concurrently, each time with one of slots, and sets f.etag. An error of the file is also set in its slide.
+func (f *file) visitParts(parent context.Context, slots chan struct{}, visit func(ctx context.Context, index int, content, digest []byte) error) error {
 	input, err := sourcefile.Open(f.path)
+	if err == nil {
+		defer input.Close()
+		err = f.checkEnd(io.NewSectionReader(input, 0, f.size))
+	}
 	if f.setError(err); err != nil {
 		return err
 	}
-	defer input.Close()
 	partSize := minPartSize
 	for divideRoundingUp(int(f.size), partSize) > maxPartCount {
 		partSize *= 2
@@ -37,6 +41,11 @@ func (f *file) visitParts(parent context.Context, visit func(ctx context.Context
 	tasks.SetLimit(requestConcurrency)
 	for index := 0; index < len(digests) && ctx.Err() == nil; index++ {
 		tasks.Go(func() error {
+			slots <- struct{}{}
+			defer func() { <-slots }()
+			if err := ctx.Err(); err != nil {
+				return err
+			}
 			content := make([]byte, min(partSize, int(f.size)-index*partSize))
 			if _, err := input.ReadAt(content, int64(index*partSize)); err != nil {
 				f.setError(err)
@@ -62,7 +71,7 @@ func (u *uploader) sendLargeFile(ctx context.Context, large *file) error {
 	if err != nil {
 		return err
 	}
-	if err = large.visitParts(ctx, upload.SendPart); err == nil {
+	if err = large.visitParts(ctx, u.bodySlots, upload.SendPart); err == nil {
 		var replacedETag string
 		if isLost(large) {
 			replacedETag = large.etag

@@ -44,7 +44,7 @@ func (s *slide) addNumberedDirectories(numbered []source) {
 	hasOnlyLevels := !slices.ContainsFunc(numbered, func(child source) bool { return !tile.MayBeLevel(child.name) })
 	isUndivided := !s.hasPyramid && (s.hasMarker() || hasOnlyLevels && !hasMarkedSlide && s.hasDICOMFile())
 	for _, nested := range scanned {
-		if !isUndivided && nested.isOwnSlide() {
+		if nested.isTree() || !isUndivided && nested.isOwnSlide() {
 			nested.isBesideMarkedSlide = hasMarkedSlide && !nested.hasMarker()
 			s.children, s.hasNumberedSlide = append(s.children, nested.source), true
 		} else {
@@ -60,8 +60,9 @@ func (s *slide) addScannedDirectory(nested *slide) {
 	}
 	s.files, s.temporaryPaths = append(s.files, nested.files...), append(s.temporaryPaths, nested.temporaryPaths...)
 	s.setError(nested.getError())
+	s.lastArrivalAt, s.lastDirectoryChangeAt = max(s.lastArrivalAt, nested.lastArrivalAt), max(s.lastDirectoryChangeAt, nested.lastDirectoryChangeAt)
 	for _, child := range nested.children {
-		if tile.GetLocalityPrefix(child.name) != child.name {
+		if !child.isTree() && tile.GetLocalityPrefix(child.name) != child.name {
 			s.addScannedDirectory(child.scanSlide())
 		} else {
 			s.children = append(s.children, child)

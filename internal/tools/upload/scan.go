@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"unicode"
 	"unicode/utf8"
 
 	"stripeseal/internal/base/tile"
@@ -19,25 +22,16 @@ import (
 
 // This file divides a directory tree into slides.
 
-type layout int
-
-const (
-	// layoutDirectory is the files of a directory and of its coordinate directories, such as a DICOM series.
-	layoutDirectory layout = iota
-	layoutDeepZoom
-	layoutZarr
-	// layoutFile is one file that belongs to no slide. It is uploaded by itself, and nothing completes it.
-	layoutFile
-)
-
 var (
 	// systemNames are in lower case.
 	systemNames = []string{
 		"thumbs.db", "ehthumbs.db", "desktop.ini", "$recycle.bin", "system volume information",
 		".ds_store", ".spotlight-v100", ".trashes", ".fseventsd", "__macosx", "lost+found", "@eadir",
 	}
-	temporaryExtensions = []string{".tmp", ".temp", ".part", ".partial", ".filepart", ".__lock"}
-	fingerprintSeed     = maphash.MakeSeed()
+	temporaryExtensions = []string{".tmp", ".temp", ".part", ".partial", ".filepart", ".__lock", ".crdownload"}
+	// temporaryPattern matches the names with which rsync and the AWS CLI write a file.
+	temporaryPattern = regexp.MustCompile(`^\..+\.[[:alnum:]]{6}$|^\.~tmp~$|^\.rsync-partial$|\.(?i:dcm|svs|tiff?|ndpi|dat|ets|jpe?g|png)\.[[:xdigit:]]{8}$`)
+	fingerprintSeed  = maphash.MakeSeed()
 )
 
 func isSystemName(name string) bool {
@@ -45,7 +39,8 @@ func isSystemName(name string) bool {
 }
 
 func isTemporaryName(name string) bool {
-	return slices.Contains(temporaryExtensions, strings.ToLower(filepath.Ext(name)))
+	return slices.Contains(temporaryExtensions, strings.ToLower(filepath.Ext(name))) ||
+		(name[0] == '.' || strings.Count(name, ".") > 1) && temporaryPattern.MatchString(name)
 }
 
 // source is the location of a slide.
@@ -53,12 +48,18 @@ type source struct {
 	layout layout
 	// name is the key prefix of the directory at path, or the key of a layoutFile.
 	path, name string
+	// descriptorName is empty, unless the descriptor is beside the directory.
+	descriptorName string
+	// isRoot means that it is the uploaded directory, and isMarker that it is the scanner's marker of a file beside it.
+	isRoot, isMarker bool
 	// isOnlyPyramid means that its parent directory has no other Deep Zoom or Zarr slide.
 	isOnlyPyramid bool
 	// isBesideMarkedSlide means that it is a numbered directory without a marker, and that another beside it has one.
 	isBesideMarkedSlide bool
-	// markerPattern is Config.Marker.
+	// markerPattern is Config.Marker, or its default.
 	markerPattern string
+	// outerMarkerPaths are the markers of the directories around it that cover it too.
+	outerMarkerPaths []string
 }
 
 // fileVersion changes with every write to a file.
@@ -71,6 +72,10 @@ type file struct {
 	fileVersion
 	path  string
 	slide *slide
+	// isWhole is nil, unless a descriptor has stated the format.
+	isWhole endCheck
+	// isOfChild means that it is the descriptor of a slide in its directory, which has it as a file too.
+	isOfChild bool
 	// etag is set once the file has been read.
 	etag string
 	// comparison is the latest answer of the cluster.
@@ -82,17 +87,25 @@ type file struct {
 // slide is the files that are uploaded and completed together, as one scan has found them.
 type slide struct {
 	source
-	files          []*file
-	temporaryPaths []string
+	files []*file
+	// temporaryPaths are left out, and emptyPaths are the subdirectories without an entry.
+	temporaryPaths, emptyPaths []string
+	// fingerprint changes with each file and temporary name.
+	fingerprint uint64
+	// lastArrivalAt is the latest getArrivalTime of its files and children, and lastDirectoryChangeAt the latest modification
+	// time of its directories.
+	lastArrivalAt, lastDirectoryChangeAt int64
 	// children are the other slides directly inside a layoutDirectory.
 	children []source
 	// hasPyramid counts those in its numbered directories too. With that or hasNumberedSlide, its files belong to no slide.
 	hasPyramid, hasNumberedSlide bool
 	// directories is set by planMarkers.
 	directories []*markedDirectory
-	// isWholeFile, unless nil, is false for a file that is not written to its end.
-	isWholeFile func(key string, content []byte) bool
-	failure     atomic.Pointer[error]
+	// withheldReason, unless nil, is why its files are stored without its markers.
+	withheldReason error
+	failure        atomic.Pointer[error]
+	// finished is closed when the upload of a watched slide has ended.
+	finished chan struct{}
 }
 
 // setError keeps the first error.
@@ -108,27 +121,26 @@ func (s *slide) computeFingerprint() (sum uint64) {
 	for _, found := range s.files {
 		sum += maphash.Comparable(fingerprintSeed, found.fileVersion)
 	}
+	for _, path := range s.temporaryPaths {
+		sum += maphash.String(fingerprintSeed, path)
+	}
 	return sum
 }
 
-func (s source) isPyramid() bool { return s.layout == layoutDeepZoom || s.layout == layoutZarr }
-
-// getBasePath returns the path without the suffix of a Deep Zoom directory.
-func (s source) getBasePath() string {
-	return strings.TrimSuffix(s.path, strings.TrimSuffix(tile.DeepZoomSuffix, "/"))
+func (s *slide) indexFiles() map[string]*file {
+	files := make(map[string]*file, len(s.files))
+	for _, found := range s.files {
+		files[found.key] = found
+	}
+	return files
 }
 
-func (s source) getDescriptorKey() string {
-	key, _ := tile.GetDescriptorKey(s.name)
-	return key
+// hasFileInside is false if its only file is beside its directory.
+func (s *slide) hasFileInside() bool {
+	return slices.ContainsFunc(s.files, func(found *file) bool { return strings.HasPrefix(found.key, s.name) })
 }
 
-func isZarrDirectory(path string) bool {
-	return strings.EqualFold(filepath.Ext(path), ".zarr") || slices.ContainsFunc(tile.ZarrMetadataNames, func(name string) bool {
-		_, err := os.Lstat(filepath.Join(path, name))
-		return err == nil
-	})
-}
+func (s source) getDescriptorKey() string { return getParentName(s.name) + s.descriptorName }
 
 // scanSlide lists the files of a slide.
 func (s source) scanSlide() *slide {
@@ -136,60 +148,111 @@ func (s source) scanSlide() *slide {
 	if s.layout == layoutFile {
 		info, err := os.Lstat(s.path)
 		found.addFile(s.path, s.name, info, err)
-		return found
+	} else {
+		found.addDirectory(s.path, s.name)
 	}
-	found.addDirectory(s.path, s.name)
-	if s.layout == layoutDeepZoom {
-		path := s.getBasePath() + tile.DeepZoomExtension
+	if found.descriptorName != "" {
+		path := filepath.Join(filepath.Dir(s.path), found.descriptorName)
 		if info, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-			found.addFile(path, s.getDescriptorKey(), info, err)
+			found.addFile(path, found.getDescriptorKey(), info, err)
 		}
 	}
+	found.fingerprint = found.computeFingerprint()
 	return found
 }
 
-func (s *slide) addDirectory(directory, prefix string) {
+// readDirectory returns the entries that are uploaded.
+func (s *slide) readDirectory(directory string) []fs.DirEntry {
 	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) && directory == s.path && s.descriptorName != "" {
+		return nil
+	}
 	s.setError(err)
-	var fileEntries []fs.DirEntry
-	var pyramids, numbered []source
-	isDescriptor := map[string]bool{}
-	for _, entry := range entries {
-		switch name := entry.Name(); {
-		case isSystemName(name):
-		case isTemporaryName(name):
-			s.temporaryPaths = append(s.temporaryPaths, filepath.Join(directory, name))
-		case !entry.IsDir():
-			fileEntries = append(fileEntries, entry)
+	if info, err := os.Stat(directory); err == nil {
+		s.lastDirectoryChangeAt = max(s.lastDirectoryChangeAt, info.ModTime().UnixNano())
+	}
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
+		isSystem := isSystemName(entry.Name())
+		isTemporary := !isSystem && isTemporaryName(entry.Name())
+		if isTemporary {
+			s.temporaryPaths = append(s.temporaryPaths, filepath.Join(directory, entry.Name()))
+		}
+		return isSystem || isTemporary
+	})
+	if len(entries) == 0 && directory != s.path {
+		s.emptyPaths = append(s.emptyPaths, directory)
+	}
+	return entries
+}
+
+func (s *slide) addDirectory(directory, prefix string) {
+	entries := s.readDirectory(directory)
+	if s.layout == layoutDirectory {
+		s.detectLayout(entries)
+	}
+	fileEntries := slices.DeleteFunc(slices.Clone(entries), fs.DirEntry.IsDir)
+	var numbered []source
+	descriptorLayouts := map[string]layout{}
+	for _, child := range s.listSubdirectories(directory, prefix, entries) {
+		switch {
+		case s.isPyramid() || s.isTree() && !child.isTree():
+			s.addDirectory(child.path, child.name)
+		case !child.isTree() && tile.GetLocalityPrefix(child.name) != child.name:
+			numbered = append(numbered, child)
 		default:
-			switch child := (source{path: filepath.Join(directory, name), name: prefix + name + "/", markerPattern: s.markerPattern}); {
-			case s.isPyramid():
-				s.addDirectory(child.path, child.name)
-			case strings.HasSuffix(child.name, tile.DeepZoomSuffix):
-				child.layout, isDescriptor[child.getDescriptorKey()] = layoutDeepZoom, true
-				pyramids = append(pyramids, child)
-			case isZarrDirectory(child.path):
-				child.layout = layoutZarr
-				pyramids = append(pyramids, child)
-			case tile.GetLocalityPrefix(child.name) != child.name:
-				numbered = append(numbered, child)
-			default:
-				s.children = append(s.children, child)
+			s.children, s.hasPyramid = append(s.children, child), s.hasPyramid || child.isPyramid()
+			descriptorLayouts[child.descriptorName] = child.layout
+			if info, err := os.Lstat(child.path); err == nil {
+				s.lastArrivalAt = max(s.lastArrivalAt, getArrivalTime(info))
 			}
 		}
 	}
-	if len(pyramids) == 1 {
-		pyramids[0].isOnlyPyramid = true
-	}
-	s.children, s.hasPyramid = append(s.children, pyramids...), s.hasPyramid || len(pyramids) > 0
 	infos, errs := make([]fs.FileInfo, len(fileEntries)), make([]error, len(fileEntries))
 	sourcefile.RunConcurrently(len(fileEntries), func(index int) { infos[index], errs[index] = fileEntries[index].Info() })
 	for index, entry := range fileEntries {
-		if key := prefix + entry.Name(); !isDescriptor[key] {
-			s.addFile(filepath.Join(directory, entry.Name()), key, infos[index], errs[index])
+		childLayout, isOfChild := descriptorLayouts[entry.Name()]
+		if fileCount := len(s.files); childLayout != layoutDeepZoom {
+			if s.addFile(filepath.Join(directory, entry.Name()), prefix+entry.Name(), infos[index], errs[index]); len(s.files) > fileCount {
+				s.files[fileCount].isOfChild = isOfChild
+			}
 		}
 	}
 	s.addNumberedDirectories(numbered)
+}
+
+// listSubdirectories includes those that a descriptor among the entries implies, and that do not exist.
+func (s *slide) listSubdirectories(directory, prefix string, entries []fs.DirEntry) []source {
+	byName := map[string]source{}
+	newChild := func(name string) source {
+		return source{path: filepath.Join(directory, name), name: prefix + name + "/", markerPattern: s.markerPattern}
+	}
+	for _, entry := range entries {
+		if name, described := findDescribedDirectory(entry.Name()); !entry.IsDir() && name != "" && !s.isPyramid() {
+			child := newChild(name)
+			child.layout, child.descriptorName = described, entry.Name()
+			byName[name] = child
+		}
+	}
+	for _, entry := range entries {
+		if _, isDescribed := byName[entry.Name()]; !entry.IsDir() {
+			delete(byName, entry.Name()) // Such as a symbolic link, which is reported as a file.
+		} else if !isDescribed {
+			child := newChild(entry.Name())
+			if child.detectOuterDescriptor(nil); !s.isPyramid() && !child.isTree() && isZarrDirectory(child.path) {
+				child.layout = layoutZarr
+			}
+			byName[entry.Name()] = child
+		}
+	}
+	children := slices.SortedFunc(maps.Values(byName), func(a, b source) int { return strings.Compare(a.name, b.name) })
+	if first := slices.IndexFunc(children, source.isPyramid); first >= 0 && !slices.ContainsFunc(children[first+1:], source.isPyramid) {
+		children[first].isOnlyPyramid = true
+	}
+	return children
+}
+
+func isForbiddenInXML(character rune) bool {
+	return character < ' ' && !strings.ContainsRune("\t\n\r", character) || character == unicode.ReplacementChar+1 || character == unicode.ReplacementChar+2
 }
 
 // addFile takes the result of os.Lstat.
@@ -202,40 +265,19 @@ func (s *slide) addFile(path, key string, info fs.FileInfo, err error) {
 		err = fmt.Errorf("the path %q is not valid UTF-8", path)
 	case len(key) > tile.MaxKeyLength:
 		err = fmt.Errorf("the key of %q has %d bytes; the limit is %d", path, len(key), tile.MaxKeyLength)
+	case info.Size() >= minPartSize && strings.ContainsFunc(key, isForbiddenInXML):
+		err = fmt.Errorf("the path %q has a control character, which a multipart upload cannot carry", path)
 	case info.Size() > tile.MaxObjectSize:
 		err = fmt.Errorf("%q has %d bytes; the limit is %d", path, info.Size(), int64(tile.MaxObjectSize))
 	case strings.HasPrefix(info.Name(), sourcefile.ReservedPrefix):
 		err = fmt.Errorf("%q is from an export, whose keys and attributes only the command import restores", path)
 	default:
 		s.files = append(s.files, &file{fileVersion: newFileVersion(key, info), path: path, slide: s})
+		s.lastArrivalAt = max(s.lastArrivalAt, getArrivalTime(info))
 	}
 	s.setError(err)
 }
 
 func newFileVersion(key string, info fs.FileInfo) fileVersion {
 	return fileVersion{key, info.Size(), info.ModTime().UnixNano()}
-}
-
-// visitSlides passes each slide at or below s to visit, the nested ones first, until it returns false. It does not
-// scan the pyramids that isSkipped selects.
-func (s source) visitSlides(isSkipped func(source) bool, visit func(*slide) bool) bool {
-	if s.isPyramid() && isSkipped(s) {
-		return true
-	}
-	found := s.scanSlide()
-	for _, child := range found.children {
-		if !child.visitSlides(isSkipped, visit) {
-			return false
-		}
-	}
-	if s.layout == layoutDirectory && s.name == "" || found.hasPyramid || found.hasNumberedSlide {
-		for _, single := range found.files {
-			single.slide = &slide{source: source{layout: layoutFile, path: single.path, name: single.key}, files: []*file{single}}
-			if !tile.IsCompletionMarker(single.key) && !visit(single.slide) {
-				return false
-			}
-		}
-		found.files = nil
-	}
-	return visit(found)
 }

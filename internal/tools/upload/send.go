@@ -117,7 +117,7 @@ func (f *file) checkComparison() {
 func (u *uploader) checkStoredFiles(ctx context.Context, batch []*file) error {
 	sourcefile.RunConcurrently(len(batch), func(index int) {
 		if member := batch[index]; member.isLarge() {
-			member.slide.setError(member.visitParts(ctx, func(context.Context, int, []byte, []byte) error { return nil }))
+			member.slide.setError(member.visitParts(ctx, u.bodySlots, func(context.Context, int, []byte, []byte) error { return nil }))
 		} else {
 			member.readContent()
 		}
@@ -138,8 +138,8 @@ func (f *file) readContent() []byte {
 	content := make([]byte, f.size, f.size+1)
 	if f.path != "" {
 		err := sourcefile.Read(f.path, content)
-		if err == nil && f.slide.isWholeFile != nil && !f.slide.isWholeFile(f.key, content) {
-			err = errUnfinished
+		if err == nil {
+			err = f.checkEnd(newSection(content))
 		}
 		f.setError(err)
 	}
@@ -159,6 +159,8 @@ func (u *uploader) sendFiles(ctx context.Context, batch []*file) (err error) {
 	if batch[0].isLarge() {
 		err = u.sendLargeFile(ctx, batch[0])
 	} else {
+		u.bodySlots <- struct{}{}
+		defer func() { <-u.bodySlots }()
 		isNeeded := isAbsent
 		if isLost(batch[0]) {
 			isNeeded = isLost

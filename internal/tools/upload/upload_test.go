@@ -114,9 +114,10 @@ func TestUpload(t *testing.T) {
 		}
 	}
 
-	config, files := Config{Directory: t.TempDir(), Prefix: "site", Marker: "_SUCCESS"}, newDeepZoomFiles()
+	config, files := Config{Directory: t.TempDir(), Prefix: "site"}, newDeepZoomFiles()
 	maps.Copy(files, map[string]string{
 		"S.svs": strings.Repeat("0123456789", 900_000), "série/1.dcm": "DICM",
+		"Z.zarr/.zgroup":   `{"zarr_format": 2}`,
 		"Z.zarr/.zattrs":   `{"multiscales": [{"datasets": [{"path": "0"}]}]}`,
 		"Z.zarr/0/.zarray": `{"shape": [3], "chunks": [2], "dtype": "|u1", "compressor": null}`, "Z.zarr/0/0": "ab", "Z.zarr/0/1": "cd",
 	})
@@ -137,7 +138,7 @@ func TestUpload(t *testing.T) {
 	requireStored("site/", files)
 
 	// A directory with a number as its name has the locality prefix of its parent. Its marker still follows its files.
-	numbered := Config{Directory: t.TempDir(), Prefix: "numbered/0017", Marker: "_SUCCESS"}
+	numbered := Config{Directory: t.TempDir(), Prefix: "numbered/0017"}
 	writeFiles(t, numbered.Directory, map[string]string{"1.dcm": "DICM", "_SUCCESS": ""})
 	racingKey.Store(new("numbered/0017/1.dcm"))
 	runUpload(ctx, numbered, logNotice)
@@ -148,7 +149,7 @@ func TestUpload(t *testing.T) {
 
 	// Another scanner stores a key between its comparison and its upload.
 	for prefix, content := range map[string]string{"small-race/": "DICM", "large-race/": files["S.svs"]} {
-		config := Config{Directory: t.TempDir(), Prefix: prefix, Marker: "_SUCCESS"}
+		config := Config{Directory: t.TempDir(), Prefix: prefix}
 		writeFiles(t, config.Directory, map[string]string{"1.dcm": content})
 		racingKey.Store(new(prefix + "1.dcm"))
 		if summary := runUpload(ctx, config, logNotice); summary.FailureCount != 1 {
@@ -163,7 +164,7 @@ func TestUpload(t *testing.T) {
 	}
 
 	for index, lastTile := range []string{"", wholeJPEG[:8], wholeJPEG} {
-		config, files := Config{Directory: t.TempDir(), Prefix: fmt.Sprintf("watch-%d/", index), Marker: "_SUCCESS", Watches: true}, newDeepZoomFiles()
+		config, files := Config{Directory: t.TempDir(), Prefix: fmt.Sprintf("watch-%d/", index), Watches: true}, newDeepZoomFiles()
 		files["S_files/1/1_0.jpeg"] = lastTile
 		writeFiles(t, config.Directory, files)
 		watchContext, stopWatch := context.WithCancel(ctx)
@@ -172,49 +173,6 @@ func TestUpload(t *testing.T) {
 			files = nil
 		}
 		requireStored(config.Prefix, files)
-	}
-}
-
-func TestWatchEvidence(t *testing.T) {
-	const array = `{"shape": [2, 1], "data_type": "uint8", "chunk_grid": {"configuration": {"chunk_shape": [1, 1]}},
-		"chunk_key_encoding": {"name": "default"}, "codecs": [{"name": "bytes"}]}`
-	const group = `{"attributes": {"ome": {"multiscales": [{"datasets": [{"path": "0"}]}]}}}`
-	for name, test := range map[string]struct {
-		files      map[string]string
-		isFinished bool
-	}{
-		"all chunks":       {map[string]string{"zarr.json": group, "0/zarr.json": array, "0/c/0/0": "a", "0/c/1/0": "b"}, true},
-		"missing chunk":    {map[string]string{"zarr.json": group, "0/zarr.json": array, "0/c/0/0": "a"}, false},
-		"missing array":    {map[string]string{"zarr.json": group}, false},
-		"undescribed root": {map[string]string{"zarr.json": "{}", "0/zarr.json": array, "0/c/0/0": "a", "0/c/1/0": "b"}, false},
-	} {
-		location, config := source{layout: layoutZarr, path: t.TempDir(), name: "S.zarr/"}, Config{Marker: "done", Watches: true}
-		writeFiles(t, location.path, test.files)
-		writeFiles(t, location.path, map[string]string{"done": ""})
-		if err := config.checkFinished(location.scanSlide()); (err != nil) != strings.HasPrefix(name, "missing") {
-			t.Errorf("%s, with a marker: error = %v", name, err)
-		}
-		requireNoError(t, (&Config{Marker: "done", Watches: true, IsSparse: true}).checkFinished(location.scanSlide()))
-		requireNoError(t, os.Chtimes(filepath.Join(location.path, "done"), time.Unix(1, 0), time.Unix(1, 0)))
-		if err := config.checkFinished(location.scanSlide()); (err == nil) != test.isFinished {
-			t.Errorf("%s, with an old marker: error = %v, expected finished = %v", name, err, test.isFinished)
-		}
-	}
-}
-
-func TestBrokenDescriptorNeedsSparse(t *testing.T) {
-	whole := newDeepZoomFiles()["S.dzi"]
-	for _, descriptor := range []map[string]string{{}, {"S.dzi": ""}, {"S.dzi": whole[:len(whole)-5]}} {
-		directory, files := t.TempDir(), newDeepZoomFiles()
-		delete(files, "S.dzi")
-		maps.Copy(files, descriptor)
-		writeFiles(t, directory, files)
-		location := source{layout: layoutDeepZoom, path: filepath.Join(directory, "S_files"), name: "S_files/"}
-		for _, isSparse := range []bool{false, true} {
-			if err := (&Config{Marker: "done", IsSparse: isSparse}).checkFinished(location.scanSlide()); (err == nil) != isSparse {
-				t.Errorf("with the descriptor %q and IsSparse = %v, the error is %v", descriptor, isSparse, err)
-			}
-		}
 	}
 }
 
@@ -234,7 +192,7 @@ func checkUploadRepair(t *testing.T, retention time.Duration) {
 		Endpoints: []string{cluster.Nodes[4].S3Endpoint}, Region: "any", Bucket: "slides", AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey, Timeout: time.Minute,
 	})
 	requireNoError(t, err)
-	config, files := Config{Directory: t.TempDir(), Prefix: "series", Marker: "_SUCCESS"}, map[string]string{}
+	config, files := Config{Directory: t.TempDir(), Prefix: "series"}, map[string]string{}
 	for index := range 300 {
 		files[fmt.Sprint(index, ".dcm")] = strings.Repeat(fmt.Sprint(index), 5000)
 	}

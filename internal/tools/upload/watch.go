@@ -2,8 +2,9 @@ package upload
 
 import (
 	"context"
-	"errors"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -15,53 +16,122 @@ const (
 // watchedSlide is what earlier scans have found of one version of a slide.
 type watchedSlide struct {
 	fingerprint uint64
-	scannedAt   time.Time
-	attemptedAt time.Time
-	isUploaded  bool
-	isReported  bool
+	// Its directory is not listed before skippedUntil.
+	skippedUntil time.Time
+	// attempt is nil unless it is being uploaded.
+	attempt  *slide
+	failedAt time.Time
+	// isStored means that an attempt has succeeded, and isWithheld that it has left out the marker.
+	isStored, isWithheld bool
+	isReported           bool
+}
+
+// isUploading takes the result of an attempt that has ended.
+func (w *watchedSlide) isUploading() bool {
+	if w == nil || w.attempt == nil {
+		return false
+	}
+	select {
+	case <-w.attempt.finished:
+	default:
+		return true
+	}
+	if w.isStored, w.isWithheld = w.attempt.getError() == nil, w.attempt.withheldReason != nil; !w.isStored {
+		w.failedAt = time.Now()
+	}
+	w.attempt = nil
+	return false
+}
+
+// watchRound is one scan of the directory. The uploads that it starts may outlast it.
+type watchRound struct {
+	*groupQueue
+	previous, current map[string]*watchedSlide
+	unfinished        unfinishedSet
 }
 
 // watchDirectory uploads each finished slide until ctx ends.
 func (u *uploader) watchDirectory(ctx context.Context, root source) {
+	var groups errgroup.Group
+	defer func() { _ = groups.Wait() }() // Each error is one of a slide.
+	queue := u.newGroupQueue(&groups, func(slides []*slide) error {
+		err := u.uploadGroup(ctx, slides)
+		if err != nil && ctx.Err() == nil {
+			u.AddNotice("the upload of %q will be repeated: %v", slides[0].name, err)
+		}
+		for _, found := range slides {
+			found.setError(err)
+			close(found.finished)
+		}
+		return nil
+	})
 	for previous := map[string]*watchedSlide{}; ; {
-		current, attempts := map[string]*watchedSlide{}, []*slide(nil)
-		err := u.uploadTree(ctx, root, func(pyramid source) bool {
-			known := previous[pyramid.name]
-			current[pyramid.name] = known
-			return known != nil && known.isUploaded && time.Since(known.scannedAt) < rescanInterval
-		}, func(found *slide) bool {
-			known, fingerprint := previous[found.name], found.computeFingerprint()
-			// Besides the evidence, two scans must agree: one alone is no snapshot.
-			if known == nil || known.fingerprint != fingerprint {
-				current[found.name] = &watchedSlide{fingerprint: fingerprint}
-				return false
+		round := &watchRound{groupQueue: queue, previous: previous, current: map[string]*watchedSlide{}}
+		root.visitSlides(round.isSkipped, func(found *slide) bool {
+			if !round.visitSlide(found) {
+				round.unfinished.addSlide(found.name)
 			}
-			current[found.name], known.scannedAt = known, time.Now()
-			if known.isUploaded || time.Since(known.attemptedAt) < rescanInterval || len(found.files) == 0 && found.getError() == nil {
-				return false
-			}
-			if err := u.checkFinished(found); err != nil && found.getError() == nil {
-				if !known.isReported {
-					u.AddNotice("waiting for %q: %v", found.name, err)
-				}
-				known.isReported = true
-				return false
-			}
-			known.attemptedAt, attempts = time.Now(), append(attempts, found)
-			return true
+			return ctx.Err() == nil
 		})
-		for _, found := range attempts {
-			current[found.name].isUploaded = err == nil && found.getError() == nil
-		}
-		if err == nil {
-			previous = current
-		} else if ctx.Err() == nil {
-			u.AddNotice("the upload will be repeated: %v", errors.Unwrap(err))
-		}
+		queue.startGroup()
+		previous = round.current
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(scanInterval):
 		}
 	}
+}
+
+func (r *watchRound) isSkipped(location source) bool {
+	known := r.previous[location.name]
+	if known == nil || time.Now().After(known.skippedUntil) {
+		return false
+	}
+	r.current[location.name] = known
+	return true
+}
+
+// visitSlide starts the upload of found if that is due, and reports whether it needs none.
+func (r *watchRound) visitSlide(found *slide) (isUploaded bool) {
+	known := r.previous[found.name]
+	if r.current[found.name] = known; known.isUploading() {
+		return false
+	}
+	// Besides the evidence, two scans must agree: one alone is no snapshot.
+	if known == nil || known.fingerprint != found.fingerprint {
+		r.current[found.name] = &watchedSlide{fingerprint: found.fingerprint}
+		return false
+	}
+	r.unfinished.withholdMarker(found)
+	switch {
+	case len(found.files) == 0 && found.getError() == nil:
+		return len(found.temporaryPaths) == 0
+	case known.isStored && !known.isWithheld:
+		if found.isTree() && len(found.children) == 0 {
+			known.skippedUntil = time.Now().Add(rescanInterval)
+		}
+		return !found.isBesideMarkedSlide
+	case known.isStored && (found.withheldReason != nil || len(found.temporaryPaths) > 0) || time.Since(known.failedAt) < rescanInterval:
+		return false
+	}
+	if err := r.checkFinished(found); err != nil && found.getError() == nil {
+		if !known.isReported {
+			r.AddNotice("waiting for %q: %v", found.name, err)
+		}
+		known.isReported = true
+		return false
+	} else if len(found.files) == 0 && found.getError() == nil {
+		return true
+	}
+	known.attempt, found.finished = found, make(chan struct{})
+	if known.failedAt.IsZero() {
+		r.addSlide(found)
+		return false
+	}
+	// A slide that fails again takes no others with it.
+	r.startGroup()
+	r.addSlide(found)
+	r.startGroup()
+	return false
 }

@@ -1,0 +1,11 @@
+package upload
+
+import (
+	"io/fs"
+	"syscall"
+)
+
+// getArrivalTime returns when a file was created or written here, in Unix nanoseconds. Few copies preserve that time.
+func getArrivalTime(info fs.FileInfo) int64 {
+	return max(info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds(), info.ModTime().UnixNano())
+}

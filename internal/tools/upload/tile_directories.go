@@ -1,0 +1,98 @@
+package upload
+
+import (
+	"cmp"
+	"fmt"
+	"path"
+	"regexp"
+	"strings"
+)
+
+// This file checks Zoomify and IIIF pyramids, whose tiles are in named subdirectories.
+
+const (
+	zoomifyDescriptorName = "ImageProperties.xml"
+	iiifDescriptorName    = "info.json"
+)
+
+var (
+	zoomifyGroupPattern = regexp.MustCompile(`^TileGroup\d+$`)
+	iiifRegionPattern   = regexp.MustCompile(`^\d+,\d+,\d+,\d+$`)
+	iiifSizePattern     = regexp.MustCompile(`^(\d+,\d*|full|max)$`)
+)
+
+// checkZoomify expects the last level, and NUMTILES tiles in all. Writers round the sizes of the other levels differently.
+func (i *inspection) checkZoomify() error {
+	var image struct {
+		Width     int `xml:"WIDTH,attr"`
+		Height    int `xml:"HEIGHT,attr"`
+		TileSize  int `xml:"TILESIZE,attr"`
+		TileCount int `xml:"NUMTILES,attr"`
+	}
+	key := i.name + zoomifyDescriptorName
+	if isDecoded, err := i.readSignedDescriptor(key, '<', unmarshalXML, &image); !isDecoded {
+		return err
+	} else if min(image.Width, image.Height, image.TileSize, image.TileCount) <= 0 {
+		return fmt.Errorf("its descriptor %q lacks WIDTH, HEIGHT, TILESIZE or NUMTILES", key)
+	}
+	tileCount, format := 0, "jpg"
+	for _, found := range i.listTiles() {
+		if zoomifyGroupPattern.MatchString(path.Base(path.Dir(found.key))) && strings.Count(path.Base(found.key), "-") == 2 {
+			tileCount, format = tileCount+1, strings.TrimPrefix(path.Ext(found.key), ".")
+		}
+	}
+	i.expectImages(format)
+	if expectedCount := max(image.TileCount, divideRoundingUp(image.Width, image.TileSize)*divideRoundingUp(image.Height, image.TileSize)); tileCount < expectedCount {
+		i.addAbsent("its descriptor implies %d tiles, and it has %d", expectedCount, tileCount)
+	}
+	return nil
+}
+
+// checkIIIF expects an image of each region of each scale factor, and of each size of the full image.
+func (i *inspection) checkIIIF() error {
+	var image struct {
+		Width, Height int
+		Sizes         []struct{ Width int }
+		Tiles         []struct {
+			Width, Height int
+			ScaleFactors  []int
+		}
+	}
+	key := i.name + iiifDescriptorName
+	if isDecoded, err := i.readSignedDescriptor(key, '{', unmarshalJSON, &image); !isDecoded {
+		return err
+	} else if min(image.Width, image.Height) <= 0 {
+		return fmt.Errorf("its descriptor %q lacks width or height", key)
+	}
+	// Versions and writers spell a size differently, so a region has one image for each scale factor that implies it.
+	wholeRegion, imageCounts, format := fmt.Sprintf("0,0,%d,%d", image.Width, image.Height), map[string]int{}, "jpg"
+	for _, found := range i.listTiles() {
+		if names := strings.Split(found.key[len(i.name):], "/"); len(names) == 4 && iiifSizePattern.MatchString(names[1]) {
+			imageCounts[strings.Replace(names[0], "full", wholeRegion, 1)]++
+			format = strings.TrimPrefix(path.Ext(found.key), ".")
+		}
+	}
+	i.expectImages(format)
+	if count := imageCounts[wholeRegion]; count < len(image.Sizes) || len(imageCounts) == 0 {
+		i.addAbsent("its descriptor implies more than %d sizes of the full image", count)
+	} else if len(image.Tiles) == 0 {
+		i.addUndescribed("its descriptor %q has no tiles", key)
+	}
+	for _, grid := range image.Tiles {
+		for _, factor := range grid.ScaleFactors {
+			width, height := grid.Width*factor, cmp.Or(grid.Height, grid.Width)*factor
+			if min(width, height) <= 0 {
+				return fmt.Errorf("its descriptor %q has a tile size or scale factor that is not positive", key)
+			}
+			for top := 0; top < image.Height && i.absent == nil; top += height {
+				for left := 0; left < image.Width && i.absent == nil; left += width {
+					region := fmt.Sprintf("%d,%d,%d,%d", left, top, min(width, image.Width-left), min(height, image.Height-top))
+					if imageCounts[region]--; imageCounts[region] < 0 {
+						i.addAbsent("its descriptor implies the region %q at the scale factor %d, which is missing", region, factor)
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
