@@ -163,7 +163,10 @@ def test_store_rejects_arguments_of_other_types(client: Client) -> None:
 
 
 @pytest.mark.parametrize("index_location", ["start", "end"])
-def test_shard_replaced_after_its_index_was_read_is_an_error(plain_cluster: Cluster, index_location: Any) -> None:
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_shard_replaced_after_its_index_was_read_is_an_error(
+    plain_cluster: Cluster, index_location: Any, is_deleted: bool
+) -> None:
     direct = plain_cluster.create_bucket()
     values = np.array([1, 2, 3], dtype="u1")
     shards: Any = {"shape": (3,), "index_location": index_location}
@@ -172,7 +175,7 @@ def test_shard_replaced_after_its_index_was_read_is_an_error(plain_cluster: Clus
     def respond(exchange: Exchange) -> bytes:
         response = exchange.forward_request(direct.endpoints[0])
         if "Range" in exchange.headers:
-            writer[0] = 0  # The fill value removes the first chunk, and moves the others.
+            writer[: 3 if is_deleted else 1] = 0  # The fill value removes chunks, and moves the others.
         return response
 
     with run_proxy(respond) as endpoint:
@@ -180,7 +183,7 @@ def test_shard_replaced_after_its_index_was_read_is_an_error(plain_cluster: Clus
         with pytest.raises((UnavailableError, ExceptionGroup)) as raised:  # Some releases of Zarr wrap the error.
             reader[1]
         assert "UnavailableError(\"'c/0' was replaced" in repr(raised.value)
-        assert reader[1] == 2
+        assert reader[1] == (0 if is_deleted else 2)
 
 
 def test_task_reads_ranges_beyond_the_end_and_after_its_own_write(client: Client) -> None:

@@ -7,6 +7,7 @@ import random
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import lru_cache
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 from xml.etree import ElementTree
@@ -32,6 +33,10 @@ Result = TypeVar("Result")
 
 # A gateway that failed is avoided for this long, unless all have.
 _AVOIDANCE_SECONDS = 10.0
+# After a slow failure, such as a timeout, it is avoided for this multiple of the attempt's duration.
+_AVOIDANCE_FACTOR = 4
+_MAX_AVOIDANCE_SECONDS = 120.0
+_MAX_SHARED_STATE_COUNT = 8
 _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 1.0
 _MAX_IDLE_CONNECTION_COUNT = 32
@@ -106,6 +111,19 @@ class _Signer(S3SigV4Auth):
 
 
 @dataclass
+class _GatewayState:
+    # A forked process makes its own connections. It leaves the parent's pools alone, since their locks may be held.
+    pools: dict[tuple[int, str], urllib3.HTTPConnectionPool] = field(default_factory=dict)
+    avoidance_deadlines: dict[str, float] = field(default_factory=dict)
+    leaders: Leaders = field(default_factory=Leaders)
+
+
+@lru_cache(_MAX_SHARED_STATE_COUNT)
+def _get_shared_state(*_settings: object) -> _GatewayState:
+    return _GatewayState()
+
+
+@dataclass
 class Transport:
     endpoints: Sequence[str]
     access_key: str
@@ -113,17 +131,19 @@ class Transport:
     ca_file: str | None
     timeout: float
     retry_timeout: float
-    # A forked process makes its own connections. It leaves the parent's pools alone, since their locks may be held.
-    _pools: dict[tuple[int, str], urllib3.HTTPConnectionPool] = field(default_factory=dict, repr=False)
-    _failure_times: dict[str, float] = field(default_factory=dict, repr=False)
-    _leaders: Leaders = field(default_factory=Leaders, repr=False)
+    _state: _GatewayState = field(default_factory=_GatewayState, repr=False)
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**self.__dict__, "_pools": {}, "_failure_times": {}, "_leaders": Leaders()}
+        return {**self.__dict__, "_state": None}
+
+    def __setstate__(self, attributes: dict[str, Any]) -> None:
+        """The copies in one process share their state, because dask.distributed unpickles one for each task."""
+        self.__dict__.update(attributes)
+        self._state = _get_shared_state(tuple(self.endpoints), self.ca_file, self.timeout)
 
     def close(self) -> None:
         for endpoint in self.endpoints:
-            pool = self._pools.pop((os.getpid(), endpoint), None)
+            pool = self._state.pools.pop((os.getpid(), endpoint), None)
             if pool is not None:
                 pool.close()
 
@@ -149,7 +169,7 @@ class Transport:
         try:
             response = self._send_once(endpoint, request)
             if request.slide_key is not None:
-                self._leaders.record_response(request.slide_key, response.headers)
+                self._state.leaders.record_response(request.slide_key, response.headers)
             try:
                 if response.status < 300 or response.status in request.accepted_statuses:
                     return decode(response)
@@ -166,21 +186,22 @@ class Transport:
         finally:
             request_cancellations.reset(token)
 
-    def record_failure(self, endpoint: str) -> None:
-        self._failure_times[endpoint] = time.monotonic()
+    def record_failure(self, endpoint: str, attempt_seconds: float) -> None:
+        seconds = min(max(_AVOIDANCE_FACTOR * attempt_seconds, _AVOIDANCE_SECONDS), _MAX_AVOIDANCE_SECONDS)
+        self._state.avoidance_deadlines[endpoint] = time.monotonic() + seconds
 
     def choose_endpoint(self, candidates: Sequence[str], slide_key: str | None) -> str:
-        oldest_time = time.monotonic() - _AVOIDANCE_SECONDS
-        healthy = [each for each in candidates if self._failure_times.get(each, oldest_time) <= oldest_time]
-        leader = self._leaders.find_endpoint(slide_key)
+        now = time.monotonic()
+        healthy = [each for each in candidates if self._state.avoidance_deadlines.get(each, now) <= now]
+        leader = self._state.leaders.find_endpoint(slide_key)
         return leader if leader is not None and leader in healthy else _random.choice(healthy or candidates)
 
     def _get_pool(self, endpoint: str) -> urllib3.HTTPConnectionPool:
         pool_key = (os.getpid(), endpoint)
-        if pool_key not in self._pools:
+        if pool_key not in self._state.pools:
             pool = create_pool(endpoint, self.ca_file, self.timeout, _MAX_IDLE_CONNECTION_COUNT)
-            self._pools.setdefault(pool_key, pool)
-        return self._pools[pool_key]
+            self._state.pools.setdefault(pool_key, pool)
+        return self._state.pools[pool_key]
 
     def _send_once(self, endpoint: str, request: Request) -> urllib3.BaseHTTPResponse:
         """Sign each attempt anew: the gateway refuses a write whose signature predates the key's last change."""
@@ -211,7 +232,7 @@ class Retries:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
         self._failure_counts = dict.fromkeys(transport.endpoints, 0)
-        self._endpoint = ""
+        self._endpoint, self._attempt_start_time = "", time.monotonic()
         self.restart_timeout()
 
     def restart_timeout(self) -> None:
@@ -222,13 +243,14 @@ class Retries:
         min_count = min(self._failure_counts.values())
         candidates = [endpoint for endpoint, count in self._failure_counts.items() if count == min_count]
         self._endpoint = self._transport.choose_endpoint(candidates, slide_key)
+        self._attempt_start_time = time.monotonic()
         return self._endpoint
 
     def wait_after_failure(self) -> bool:
         """Record a failure of the last chosen endpoint, and back off. Return False once `retry_timeout` has passed."""
         self._failure_counts[self._endpoint] += 1
-        self._transport.record_failure(self._endpoint)
         now = time.monotonic()
+        self._transport.record_failure(self._endpoint, now - self._attempt_start_time)
         self._deadline = min(self._deadline, now + self._transport.retry_timeout)
         if now >= self._deadline:
             return False

@@ -64,6 +64,33 @@ def _convert_buffer(value: Buffer) -> bytes:
     return value.to_bytes()
 
 
+def _get_many_tiles(client: Client, keys: list[str]) -> list[bytes | Exception | None]:
+    try:
+        tiles = client.get_batch(dict.fromkeys(keys), skip_missing=True)
+    except (RequestError, ValueError) as error:
+        # One rejected key must not fail the calls that happened to share its batch.
+        middle = len(keys) // 2
+        return _get_many_tiles(client, keys[:middle]) + _get_many_tiles(client, keys[middle:]) if middle else [error]
+    contents = {tile.key: tile.data for tile in tiles}
+    return [contents.get(key) for key in keys]
+
+
+def _write_many_tiles(
+    client: Client, plan_writes: Callable[[str, Iterable[Mutation]], Iterable[Write]], mutations: list[Mutation]
+) -> list[Exception | None]:
+    """Apply the mutations of one key in order, each in a pass of its own."""
+    send = partial(send_write, client._transport, isolate_rejections=True)
+    results: list[Exception | None] = [None] * len(mutations)
+    remaining = dict(enumerate(mutations))
+    while remaining:
+        first_indexes = {mutation.key: index for index, mutation in reversed(remaining.items())}
+        writes = plan_writes(client.bucket, [remaining.pop(index) for index in sorted(first_indexes.values())])
+        for failures in map_ordered(send, writes, client.concurrency):
+            for key, error in failures.items():
+                results[first_indexes[key]] = error
+    return results
+
+
 class StripesealStore(Store):
     """The Zarr hierarchy under the directory `root`. A batch holds at most zarr.config["async.concurrency"] chunks."""
 
@@ -187,10 +214,11 @@ class StripesealStore(Store):
             for other in [other for other in tuple(self._batchers) if other.is_closed()]:
                 self._batchers.pop(other, None)
             concurrency = self._client.concurrency
+            # A reference to the store would be a cycle, which keeps its connections open until a garbage collection.
             self._batchers[loop] = _Batchers(
-                Batcher(self._get_many_tiles, concurrency),
-                Batcher(partial(self._write_many_tiles, plan_upload), concurrency),
-                Batcher(partial(self._write_many_tiles, plan_deletes), concurrency),
+                Batcher(partial(_get_many_tiles, self._client), concurrency),
+                Batcher(partial(_write_many_tiles, self._client, plan_upload), concurrency),
+                Batcher(partial(_write_many_tiles, self._client, plan_deletes), concurrency),
             )
         return self._batchers[loop]
 
@@ -207,33 +235,6 @@ class StripesealStore(Store):
                 raise
             _unsettled_sets.pop(cancellation, None)
 
-    def _get_many_tiles(self, keys: builtins.list[str]) -> builtins.list[bytes | Exception | None]:
-        try:
-            tiles = self._client.get_batch(dict.fromkeys(keys), skip_missing=True)
-        except (RequestError, ValueError) as error:
-            # One rejected key must not fail the calls that happened to share its batch.
-            middle = len(keys) // 2
-            return self._get_many_tiles(keys[:middle]) + self._get_many_tiles(keys[middle:]) if middle else [error]
-        contents = {tile.key: tile.data for tile in tiles}
-        return [contents.get(key) for key in keys]
-
-    def _write_many_tiles(
-        self, plan_writes: Callable[[str, Iterable[Mutation]], Iterable[Write]], mutations: builtins.list[Mutation]
-    ) -> builtins.list[Exception | None]:
-        """Apply the mutations of one key in order, each in a pass of its own."""
-        send = partial(send_write, self._client._transport, isolate_rejections=True)
-        results: builtins.list[Exception | None] = [None] * len(mutations)
-        remaining = dict(enumerate(mutations))
-        while remaining:
-            first_indexes = {mutation.key: index for index, mutation in reversed(remaining.items())}
-            writes = plan_writes(
-                self._client.bucket, [remaining.pop(index) for index in sorted(first_indexes.values())]
-            )
-            for failures in map_ordered(send, writes, self._client.concurrency):
-                for key, error in failures.items():
-                    results[first_indexes[key]] = error
-        return results
-
     async def _read_range(self, key: str, byte_range: ByteRequest) -> bytes | None:
         """Zarr reads a shard's index and then its chunks in one task, and the offsets fit only one version."""
         path = self._client._get_path(key)
@@ -242,12 +243,14 @@ class StripesealStore(Store):
             if etag is None:  # The range is beyond the end, which that of a shorter version can be.
                 _, etag = await asyncio.to_thread(read_range, self._client._transport, path, -1, None)
         except NotFoundError:
-            return None
+            data, etag = None, None
         # A suffix is an index, which starts a read.
         if _range_versions.get({}).get(path, etag) != etag and not isinstance(byte_range, SuffixByteRequest):
             _range_versions.get().clear()
-            raise UnavailableError(f"{key!r} was replaced between two reads of its byte ranges; repeat the read")
-        _range_versions.set({path: etag})
+            raise UnavailableError(
+                f"{key!r} was replaced or deleted between two reads of its byte ranges; repeat the read"
+            )
+        _range_versions.set({} if data is None else {path: etag})
         return data
 
     async def _list_keys(self, prefix: str, delimiter: str) -> AsyncIterator[str]:
