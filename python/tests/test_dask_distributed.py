@@ -1,8 +1,11 @@
-"""A computation of dask.distributed fails while another of its tasks is writing chunks."""
+"""A computation of dask.distributed withdraws a task that has writes left to make."""
 
+import asyncio
+import multiprocessing
 import threading
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -14,18 +17,19 @@ from conftest import Cluster
 from distributed import Client as DaskClient
 from proxy import Exchange, run_proxy
 from test_zarr_failed_calls import create_array
+from zarr.core.buffer.cpu import Buffer
 
-from stripeseal import Client
+from stripeseal import Client, UnavailableError
 from stripeseal.zarr import StripesealStore
 
 # The worker runs in this process, and an event cannot be pickled as an argument.
-started, resumed = threading.Event(), threading.Event()
+started, resumed, finished = threading.Event(), threading.Event(), threading.Event()
 
 
 @pytest.fixture
 def dask_client() -> Iterator[Any]:
-    started.clear()
-    resumed.clear()
+    for event in (started, resumed, finished):
+        event.clear()
     options = {"n_workers": 1, "threads_per_worker": 2, "host": "127.0.0.1", "dashboard_address": "127.0.0.1:0"}
     with DaskClient(processes=False, protocol="tcp://", worker_dashboard_address="127.0.0.1:0", **options) as connected:
         yield connected
@@ -44,8 +48,7 @@ def fail_after_start() -> None:
 
 
 def write_after_resume(array: "zarr.Array[Any]") -> None:
-    started.set()
-    resumed.wait(60)
+    wait_for_resume()
     array[:] = 1
 
 
@@ -67,7 +70,6 @@ def test_cancelled_task_does_not_undo_later_write(client: Client, dask_client: A
     np.testing.assert_array_equal(array[:], 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
 def test_task_does_not_undo_later_write_before_its_worker_learns_of_error(client: Client, dask_client: Any) -> None:
     array, worker = create_array(client), dask_client.cluster.workers[0]
     with mock.patch.dict(worker.stream_handlers, {"free-keys": lambda **_: None}):
@@ -78,6 +80,132 @@ def test_task_does_not_undo_later_write_before_its_worker_learns_of_error(client
         resumed.set()
         wait_until(lambda: task.state != "executing")
     np.testing.assert_array_equal(array[:], 2)
+
+
+def wait_for_resume() -> None:
+    started.set()
+    resumed.wait(60)
+
+
+def write_in_event_loop(array: "zarr.Array[Any]") -> None:
+    wait_for_resume()
+    asyncio.run(array._async_array.setitem(slice(None), 1))
+
+
+async def write_in_coroutine(array: "zarr.Array[Any]") -> None:
+    await asyncio.to_thread(wait_for_resume)
+    await asyncio.gather(array._async_array.setitem(slice(None), 1))
+
+
+async def write_in_thread_of_coroutine(array: "zarr.Array[Any]") -> None:
+    await asyncio.to_thread(write_after_resume, array)
+
+
+def write_to_store(array: "zarr.Array[Any]") -> None:
+    wait_for_resume()
+    asyncio.run(array.store.set("c/0", Buffer.from_bytes(b"\1\1")))
+
+
+def write_with_client(write: Callable[[Client], object], array: Any) -> None:
+    wait_for_resume()
+    write(array.store._client)
+
+
+WRITE_TASKS: dict[str, Callable[..., Any]] = {
+    "synchronous": write_after_resume,
+    "event_loop": write_in_event_loop,
+    "coroutine": write_in_coroutine,
+    "thread_of_coroutine": write_in_thread_of_coroutine,
+    "store": write_to_store,
+    "put": partial(write_with_client, lambda client: client.put("c/0", b"\1\1")),
+    "upload": partial(write_with_client, lambda client: client.upload({"c/0": b"\1\1"})),
+    "delete_batch": partial(write_with_client, lambda client: client.delete_batch(["c/0"])),
+}
+
+
+@pytest.mark.parametrize("task_name", WRITE_TASKS)
+@pytest.mark.parametrize("withdrawal", ["none", "cancel", "release", "remove_worker"])
+def test_task_writes_only_until_it_is_withdrawn(
+    client: Client, dask_client: Any, task_name: str, withdrawal: str
+) -> None:
+    """The worker gets no message about the withdrawal, and the client's message is slow."""
+    array, worker = create_array(client, compressors=None), dask_client.cluster.workers[0]
+    scheduler = dask_client.cluster.scheduler
+    future = dask_client.submit(WRITE_TASKS[task_name], array, key="write")
+    assert started.wait(60)
+    task, dask_client.scheduler_comm.interval = worker.state.tasks["write"], 0.3
+    with mock.patch.dict(worker.stream_handlers, {"free-keys": lambda **_: None}):
+        dask_client.log_event("test", "The next message waits for the interval.")
+        time.sleep(0.05)
+        if withdrawal == "remove_worker":
+            # To the worker, this is a partition: its streams stay open, and its heartbeats get no answer.
+            dask_client.sync(disconnect_worker, scheduler, worker)
+        elif withdrawal != "none":
+            getattr(future, withdrawal)()
+        array[:2] = 2
+        resumed.set()
+        wait_until(lambda: task.state != "executing")
+    assert np.array_equal(array[:2], [2, 2]) == (withdrawal != "none")
+
+
+async def disconnect_worker(scheduler: Any, worker: Any) -> None:
+    worker.periodic_callbacks["heartbeat"].stop()
+    await scheduler.remove_worker(worker.address, close=False, stimulus_id="test")
+
+
+def write_in_first_attempt(array: "zarr.Array[Any]") -> None:
+    if not started.is_set():
+        try:
+            write_after_resume(array)
+        finally:
+            finished.set()
+
+
+def test_retired_worker_does_not_undo_later_write(client: Client, dask_client: Any) -> None:
+    array, worker = create_array(client), dask_client.cluster.workers[0]
+    future = dask_client.submit(write_in_first_attempt, array)
+    assert started.wait(60)
+    dask_client.cluster.scale(2)
+    dask_client.wait_for_workers(2)
+    dask_client.retire_workers([worker.address])
+    future.result(60)
+    array[:] = 2
+    resumed.set()
+    assert finished.wait(60)
+    np.testing.assert_array_equal(array[:], 2)
+
+
+async def write_blocking_loop(array: "zarr.Array[Any]") -> None:
+    array[:] = 1
+
+
+def test_write_succeeds_if_it_blocks_the_loop_of_dask(client: Client, dask_client: Any) -> None:
+    array = create_array(client)
+    dask_client.submit(write_blocking_loop, array).result(60)
+    np.testing.assert_array_equal(array[:], 1)
+    dask_client.run(lambda: array.set_basic_selection(slice(None), 2))
+    np.testing.assert_array_equal(array[:], 2)
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork")
+@pytest.mark.usefixtures("dask_client")
+def test_fork_does_not_wait_for_client_of_parent(client: Client) -> None:
+    client.put("key", b"parent")
+    process = multiprocessing.get_context("fork").Process(target=client.put, args=("key", b"child"))
+    process.start()
+    process.join()
+    assert client.get("key") == b"child"
+
+
+def test_write_raises_while_scheduler_does_not_confirm_releases(cluster: Cluster, dask_client: Any) -> None:
+    # The pool of its only gateway keeps the default timeout.
+    client = cluster.create_bucket(endpoints=cluster.get_node(0)["s3_endpoint"])
+    with mock.patch.dict(dask_client.cluster.scheduler.stream_handlers, {"report-key": lambda **_: None}):
+        dask_client.submit(int).release()
+        client._transport.timeout = client._transport.retry_timeout = 0.1
+        with pytest.raises(UnavailableError, match="scheduler of dask"):
+            client.put("key", b"content")
+    assert list(client.list_keys()) == []
 
 
 def test_repeated_computation_adopts_cancelled_task(client: Client, dask_client: Any) -> None:

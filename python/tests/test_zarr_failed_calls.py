@@ -9,7 +9,6 @@ import threading
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
-from contextvars import copy_context
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -136,9 +135,9 @@ def test_thread_of_interrupted_scheduler_does_not_undo_later_write(
     other, store = create_array(client), FailingStore(client)
     array = zarr.open_array(store)
 
-    def run_task() -> None:
-        """As dask.threaded.get_async does, wait for a thread that has a copy of the caller's context."""
-        wait([pool.submit(copy_context().run, array.set_basic_selection, slice(None), 1)])
+    def run_task(submit: Callable[..., Any]) -> None:
+        """As dask.threaded.get_async does, wait for a thread. Its pool need not copy the caller's context."""
+        wait([submit(array.set_basic_selection, slice(None), 1)])
 
     scheduler = SimpleNamespace(get_async=run_task)
     if is_dask_scheduler:
@@ -148,7 +147,7 @@ def test_thread_of_interrupted_scheduler_does_not_undo_later_write(
         pool.submit(int).result()  # The pool does not join a thread whose start is interrupted.
         try:
             with expect_interrupt() as store.fail:
-                scheduler.get_async()
+                scheduler.get_async(pool.submit)
             other[:] = 2
         finally:
             sync(store.finish_writes())

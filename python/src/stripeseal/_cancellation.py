@@ -4,8 +4,19 @@ import socket
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from typing import Protocol
 
 from stripeseal._errors import CancelledWriteError
+
+
+class WriteGuard(Protocol):
+    """Stops the writes of a caller that another process has replaced, or may have."""
+
+    def confirm_write(self, timeout: float) -> None:
+        """Return once a write may be sent, or its call is cancelled. Raise RefusedError if that is unknown.
+
+        The write has its ticket by then, which protects each write that starts later.
+        """
 
 
 class Cancellation:
@@ -13,6 +24,7 @@ class Cancellation:
 
     def __init__(self) -> None:
         self.is_cancelled = False
+        self.guard: WriteGuard | None = None
         # The garbage collector can end a call in a thread that holds this lock, so it is reentrant and guards only
         # _sockets. _children needs none: a child is added before it reads is_cancelled, which is set before the copy.
         self._lock = threading.RLock()
@@ -31,10 +43,11 @@ class Cancellation:
 
     @contextmanager
     def watch_parent(self, parent: "Cancellation | None") -> Iterator[None]:
-        """Within the block, a cancellation of `parent`, even an earlier one, cancels this too."""
+        """Within the block, a cancellation of `parent`, even an earlier one, cancels this too. It shares its guard."""
         if parent is None:
             yield
             return
+        self.guard = parent.guard
         parent._children.add(self)
         try:
             if parent.is_cancelled:

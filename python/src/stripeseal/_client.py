@@ -15,6 +15,7 @@ from stripeseal._cancellation import Cancellation
 from stripeseal._changes import Change, ChangeFeed, list_slides
 from stripeseal._completion import CompletionCheck, is_denied
 from stripeseal._concurrency import map_ordered
+from stripeseal._dask_task import guard_blocking_call
 from stripeseal._errors import IncompleteSlideError, RequestError
 from stripeseal._listing import list_pages
 from stripeseal._read import read_range, read_size, read_tiles, verify_content
@@ -194,8 +195,9 @@ class Client:
 
     def put(self, key: str, data: bytes, *, headers: Mapping[str, str] | None = None, if_absent: bool = False) -> None:
         """Store one tile with `headers` as its attributes. With `if_absent`, an existing tile is kept."""
-        mutation = Mutation(key, _copy_content(key, data), Cancellation())
-        send_single_write(self._transport, plan_put(self.bucket, mutation, headers or {}, if_absent))
+        with guard_blocking_call() as cancellation:
+            mutation = Mutation(key, _copy_content(key, data), cancellation)
+            send_single_write(self._transport, plan_put(self.bucket, mutation, headers or {}, if_absent))
 
     def upload(self, tiles: Mapping[str, bytes] | Iterable[tuple[str, bytes]], *, complete: str | None = None) -> int:
         """Store (key, content) pairs with distinct keys by direct seal, and return their number.
@@ -205,9 +207,9 @@ class Client:
         """
         if complete is not None:
             return self._upload_slide(tiles.items() if isinstance(tiles, Mapping) else tiles, convert_slide(complete))
-        cancellation = Cancellation()
-        mutations = _convert_tiles(tiles.items() if isinstance(tiles, Mapping) else tiles, cancellation)
-        return send_writes(self._transport, plan_upload(self.bucket, mutations), self.concurrency, cancellation)
+        with guard_blocking_call() as cancellation:
+            mutations = _convert_tiles(tiles.items() if isinstance(tiles, Mapping) else tiles, cancellation)
+            return send_writes(self._transport, plan_upload(self.bucket, mutations), self.concurrency, cancellation)
 
     def complete_slide(self, slide: str) -> None:
         """Put the marker of the directory `slide`, such as "S_files/". All of its other writes must have returned.
@@ -252,7 +254,8 @@ class Client:
 
     def delete_batch(self, keys: Iterable[str]) -> None:
         """Delete tiles. A missing one succeeds."""
-        self._delete_keys(keys, Cancellation())
+        with guard_blocking_call() as cancellation:
+            self._delete_keys(keys, cancellation)
 
     def _delete_keys(self, keys: Iterable[str], cancellation: Cancellation) -> None:
         mutations = (Mutation(key, b"", cancellation) for key in _iterate_keys(keys))

@@ -1,50 +1,121 @@
-"""Cancels a call when the scheduler of dask.distributed cancels its task. A worker lets such a task run to its end."""
+"""Cancels a call whose task the scheduler of dask.distributed has withdrawn. A worker lets such a task run to its end.
 
+The worker may be the last to know, as when it is paused or cut off, so each write asks the scheduler.
+"""
+
+import asyncio
+import inspect
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from importlib import import_module
 from typing import Any
 
 from stripeseal._cancellation import Cancellation
+from stripeseal._dask_client import ClientGuard, list_clients
+from stripeseal._dask_loop import POLL_INTERVAL_SECONDS, get_running_loop, list_instances, run_in_loop
 from stripeseal._errors import StripesealError
+from stripeseal._versions import is_version_supported
 
-_POLL_INTERVAL_SECONDS = 0.005
 # A task is "resumed" if it was cancelled, and another worker has computed it since.
 _CANCELLED_STATES = ("cancelled", "resumed")
+_CLOSED_STATUSES = ("closing", "closed", "failed")
 
 
 @contextmanager
-def watch_dask_task(cancellation: Cancellation) -> Iterator[None]:
-    """Within the block, a cancellation of the task that this thread runs, even an earlier one, cancels `cancellation`."""
-    worker, task = _find_current_task()
-    if task is None:
+def guard_call(cancellation: Cancellation, *, is_blocking: bool) -> Iterator[None]:
+    """Give the `cancellation` of an outermost call its WriteGuard. `is_blocking` is False in a coroutine."""
+    if not hasattr(sys.modules.get("distributed"), "Worker") or not is_version_supported("distributed"):
         yield
-        return
-    is_running = True
-
-    def poll_task_state() -> None:
-        if task.state in _CANCELLED_STATES:
-            cancellation.cancel()
-        elif is_running:  # Only add_callback is safe outside the worker's event loop.
-            worker.loop.add_callback(worker.loop.call_later, _POLL_INTERVAL_SECONDS, poll_task_state)
-
-    try:
-        poll_task_state()
+    elif found := _find_current_task():
+        cancellation.guard = guard = _TaskGuard(cancellation, *found, is_blocking)
+        with guard.watch_task():
+            yield
+    else:
+        if clients := list_clients(is_blocking):
+            cancellation.guard = ClientGuard(clients, lambda: cancellation.is_cancelled)
         yield
-    except Exception as error:
-        # The caller may expect any other error, as Group.get expects KeyError. Zarr may nest errors in groups.
-        if cancellation.is_cancelled and ExceptionGroup("", [error]).subgroup(StripesealError):
-            # A new computation with the same key adopts a cancelled task that is still running, and would get the error.
-            raise sys.modules["distributed"].Reschedule from error
-        raise
-    finally:
-        is_running = False
 
 
-def _find_current_task() -> tuple[Any, Any]:
-    """Return the worker and its state of this thread's task, or None twice. A worker has imported distributed."""
-    if get_worker := getattr(sys.modules.get("distributed"), "get_worker", None):
-        with suppress(ValueError, KeyError):
-            worker = get_worker()
-            return worker, worker.state.tasks[worker.get_current_task()]
-    return None, None
+@contextmanager
+def guard_blocking_call() -> Iterator[Cancellation]:
+    with guard_call(cancellation := Cancellation(), is_blocking=True):
+        yield cancellation
+
+
+class _TaskGuard:
+    """The WriteGuard of a call within `task`."""
+
+    def __init__(self, cancellation: Cancellation, worker: Any, task: Any, is_blocking: bool) -> None:
+        self._cancellation, self._worker, self._task = cancellation, worker, task
+        # A coroutine task can make a synchronous call. Its worker then has no contact with the scheduler.
+        self._is_loop_blocked = is_blocking and get_running_loop() is worker.loop.asyncio_loop
+        self._is_withdrawn = False
+
+    @contextmanager
+    def watch_task(self) -> Iterator[None]:
+        """Within the block, close the call's requests once the worker knows that the task is withdrawn."""
+        is_running, loop = True, self._worker.loop
+
+        def poll_task_state() -> None:
+            if not self._check_worker_state() and is_running:
+                # Only add_callback is safe outside the worker's event loop.
+                loop.add_callback(loop.call_later, POLL_INTERVAL_SECONDS, poll_task_state)
+
+        try:
+            poll_task_state()
+            yield
+        except Exception as error:
+            # The caller may expect any other error, as Group.get expects KeyError. Zarr may nest errors in groups.
+            if self._is_withdrawn and ExceptionGroup("", [error]).subgroup(StripesealError):
+                # A new computation with the same key adopts a cancelled task that still runs, and would get the error.
+                raise import_module("distributed").Reschedule from error
+            raise
+        finally:
+            is_running = False
+
+    def confirm_write(self, timeout: float) -> None:
+        """Wait as long as the worker does for a busy scheduler, because the task cannot finish without it."""
+        if self._check_worker_state() or self._is_loop_blocked:
+            return
+        if not run_in_loop(self._worker.loop.asyncio_loop, self._is_task_assigned, self._check_worker_state, timeout):
+            self._cancel_call()
+
+    def _check_worker_state(self) -> bool:
+        """Cancel the call if the worker knows that the task is withdrawn. Return whether the call is cancelled."""
+        if self._worker.status.name in _CLOSED_STATUSES or self._task.state in _CANCELLED_STATES:
+            self._cancel_call()
+        return self._cancellation.is_cancelled
+
+    async def _is_task_assigned(self) -> bool:
+        """The scheduler moves a running task only if it has removed its worker."""
+        scheduler = self._worker.scheduler
+        states, workers = await asyncio.gather(
+            scheduler.get_task_status(keys=[self._task.key]), scheduler.ncores(workers=[self._worker.contact_address])
+        )
+        return bool(workers) and "processing" in states.values() and self._task.state not in _CANCELLED_STATES
+
+    def _cancel_call(self) -> None:
+        self._is_withdrawn = True
+        self._cancellation.cancel()
+
+
+def _find_current_task() -> tuple[Any, Any] | None:
+    """Return the worker and its state of the task whose context this is, in any thread or coroutine.
+
+    Worker.get_current_task knows only the task's first thread. The context has the ledger of the task's metrics.
+    """
+    callback = import_module("distributed.metrics").context_meter._callbacks.get().get("async-instruction")
+    if callback is None:
+        return None
+    for worker in list_instances(import_module("distributed").Worker._instances):
+        for instruction in worker._async_instructions.copy():
+            variables = inspect.getcoroutinelocals(instruction.get_coro())
+            if variables.get("ledger") is callback.__self__ and variables["func"] == worker.execute:
+                task = worker.state.tasks.get(variables["args"][0])
+                return None if task is None else (worker, task)
+    with suppress(ValueError):
+        # A closing worker drops its instructions, and their threads continue.
+        if (worker := import_module("distributed").get_worker()).status.name in _CLOSED_STATUSES:
+            return worker, None
+    return None

@@ -184,6 +184,8 @@ class _WriteCall:
         ticket = self._open_tickets.get(keys[0])
         try:
             ticket = ticket or fetch_ticket(self._transport, endpoint, ticket_request, _get_cancellations(mutations))
+            for guard in {each.cancellation.guard for each in mutations if each.cancellation.guard}:
+                guard.confirm_write(self._transport.timeout)
         except RetryableError as error:
             return _fail_all(mutations, RefusedError(error))
         except RequestError as error:

@@ -9,9 +9,10 @@ import asyncio
 import inspect
 import sys
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import aclosing, contextmanager, suppress
-from contextvars import ContextVar
-from functools import wraps
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, aclosing, contextmanager, suppress
+from contextvars import ContextVar, copy_context
+from functools import partial, wraps
 from importlib import import_module
 from typing import Any
 
@@ -23,7 +24,7 @@ from zarr.core.common import concurrent_map
 from zarr.core.sync import sync
 
 from stripeseal._cancellation import Cancellation, cancel_on_exit
-from stripeseal._dask_task import watch_dask_task
+from stripeseal._dask_task import guard_call
 from stripeseal._errors import CancelledWriteError
 from stripeseal._versions import check_version
 
@@ -36,7 +37,7 @@ def cancel_with_call() -> Iterator[Cancellation]:
     # This module imports dask itself, so only these modules show that the program uses it.
     for module_name in sys.modules.keys() & {"dask.array", "distributed"}:
         check_version(module_name.partition(".")[0])
-    with cancel_on_exit() as cancellation, cancellation.watch_parent(_call_cancellation.get(None)):
+    with cancel_on_exit() as cancellation, _watch_caller(cancellation):
         if cancellation.is_cancelled:
             raise CancelledWriteError
         yield cancellation
@@ -66,11 +67,21 @@ def wrap_entry_points() -> None:
 
 
 def wrap_dask_scheduler() -> None:
-    """Make a computation on dask's threads one call, if dask is installed. Its pool copies the caller's context."""
+    """Make a computation on dask's threads one call, if dask is installed."""
     # The import also fails for a malformed configuration of dask, which must not stop a program that uses no dask.
     with suppress(Exception):
         module = import_module("dask.threaded")
-        vars(module)["get_async"] = _wrap_function(module.get_async)
+        vars(module)["get_async"] = _wrap_function(partial(_run_dask_tasks, module.get_async))
+
+
+def _run_dask_tasks(get_async: Callable[..., Any], submit: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+    """Pass the caller's context to each task. Only the default pool of a recent dask does that itself."""
+
+    def submit_task(*task: Any) -> Any:
+        return submit(copy_context().run, *task)
+
+    is_thread_pool = isinstance(getattr(submit, "__self__", None), ThreadPoolExecutor)
+    return get_async(submit_task if is_thread_pool else submit, *args, **kwargs)
 
 
 class _TrackedAsyncio:
@@ -95,8 +106,7 @@ def _list_async_functions(owner: object) -> dict[str, Callable[..., Any]]:
 def _wrap_function(function: Callable[..., Any]) -> Callable[..., Any]:
     @wraps(function)
     def call_function(*args: Any, **kwargs: Any) -> Any:
-        cancellation = Cancellation()
-        with _track_call(cancellation), watch_dask_task(cancellation):
+        with _track_call(Cancellation(), is_blocking=True):
             return function(*args, **kwargs)
 
     @wraps(function)
@@ -121,9 +131,14 @@ def _wrap_function(function: Callable[..., Any]) -> Callable[..., Any]:
     return await_function if inspect.iscoroutinefunction(function) else call_function
 
 
+def _watch_caller(cancellation: Cancellation, is_blocking: bool = False) -> AbstractContextManager[None]:
+    parent = _call_cancellation.get(None)
+    return cancellation.watch_parent(parent) if parent else guard_call(cancellation, is_blocking=is_blocking)
+
+
 @contextmanager
-def _track_call(cancellation: Cancellation) -> Iterator[None]:
-    with cancellation.watch_parent(_call_cancellation.get(None)):
+def _track_call(cancellation: Cancellation, is_blocking: bool = False) -> Iterator[None]:
+    with _watch_caller(cancellation, is_blocking):
         token = _call_cancellation.set(cancellation)
         try:
             yield
