@@ -30,7 +30,8 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.checkRetention(ctx, connection); err != nil {
+	newestKey, err := c.checkRetention(ctx, connection)
+	if err != nil {
 		return fmt.Errorf("delete the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
 	}
 	if c.IsDryRun {
@@ -41,7 +42,7 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	deletedCount, err := c.deleteSelection(ctx, connection)
+	deletedCount, err := c.deleteSelection(ctx, connection, newestKey)
 	if err != nil {
 		return fmt.Errorf("delete the prefix %q in the bucket %q, after at least %d tiles: %w", c.Prefix, c.Bucket, deletedCount, err)
 	}
@@ -61,18 +62,21 @@ func (c *deleteCommand) checkHolds(ctx context.Context, connection *client.Clien
 }
 
 // checkRetention keeps a slide from losing only its older tiles. The shards decide in any case, so a failed
-// listing, as without the verb list, is no error.
-func (c *deleteCommand) checkRetention(ctx context.Context, connection *client.Client) (denial error) {
+// listing, as without the verb list, is no error. newestKey is empty without a retention.
+func (c *deleteCommand) checkRetention(ctx context.Context, connection *client.Client) (newestKey string, denial error) {
 	bucket, _ := connection.GetBucket(ctx, c.Bucket)
+	var newestAt time.Time
 	if retention := bucket.Policy.Retention; retention != 0 {
 		_ = c.visitTiles(ctx, connection, func(info client.Info) bool {
 			if end := info.ModifiedAt.Add(retention); end.After(time.Now()) {
 				denial = fmt.Errorf("%w: %q is protected until %s; nothing was deleted", client.ErrRetention, info.Key, end.UTC().Format(time.RFC3339))
+			} else if info.ModifiedAt.After(newestAt) {
+				newestKey, newestAt = info.Key, info.ModifiedAt
 			}
 			return denial == nil
 		})
 	}
-	return denial
+	return newestKey, denial
 }
 
 func (c *deleteCommand) printSelection(ctx context.Context, connection *client.Client) error {
@@ -90,7 +94,17 @@ func (c *deleteCommand) printSelection(ctx context.Context, connection *client.C
 	return errors.Join(err, output.Flush())
 }
 
-func (c *deleteCommand) deleteSelection(ctx context.Context, connection *client.Client) (deletedCount int, err error) {
+// deleteSelection deletes newestKey first, unless it is empty. The cluster ends a retention later than this machine's clock
+// does, and protects no older tile once it lets that one go.
+func (c *deleteCommand) deleteSelection(ctx context.Context, connection *client.Client, newestKey string) (deletedCount int, err error) {
+	if newestKey != "" {
+		if err := c.checkHolds(ctx, connection); err != nil {
+			return 0, err
+		} else if err := connection.Delete(ctx, c.Bucket, newestKey); err != nil {
+			return 0, err
+		}
+		deletedCount++
+	}
 	keys, prefixes := c.getSelection().Expand()
 	for _, key := range keys {
 		// Head only counts the tile. The delete does not depend on it, because it needs the verb read.

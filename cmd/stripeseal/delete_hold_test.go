@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/testing/clustertest"
@@ -35,5 +36,27 @@ func TestDeleteOfAPartlyHeldNameDeletesNothing(t *testing.T) {
 	requireNoError(t, deleter.CheckDeletable(t.Context(), client.LegalHold{Bucket: "slides", Prefix: "case"}))
 	if err := deleter.CheckDeletable(t.Context(), client.LegalHold{Bucket: "slides", Prefix: "case-1"}); !errors.Is(err, client.ErrLegalHold) {
 		t.Errorf("CheckDeletable returned %v, expected ErrLegalHold", err)
+	}
+}
+
+// A leader ends a retention about a second later than the local clock does.
+func TestDeleteAtTheEndOfARetentionDeletesAllOrNothing(t *testing.T) {
+	t.Parallel()
+	const retention = 2 * time.Second
+	cluster := clustertest.Start(t, localcluster.Options{})
+	admin := dialCluster(t, createCredential(t, cluster, "--verbs", "read,write,admin"))
+	requireNoError(t, admin.CreateBucket(t.Context(), "slides"))
+	requireNoError(t, admin.SetBucketSettings(t.Context(), "slides", client.BucketSettings{Retention: new(retention)}))
+	keys := []string{"case-1.dzi", "case-1_files/0/0_0.jpeg"}
+	for _, key := range keys {
+		_, err := admin.Put(t.Context(), "slides", client.Tile{Key: key})
+		requireNoError(t, err)
+		time.Sleep(retention)
+	}
+	_, deleteErr := executeProgram(t, "delete", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "case-1")
+	for _, result := range admin.HeadBatch(t.Context(), "slides", keys) {
+		if errors.Is(result.Err, client.ErrNotFound) != (deleteErr == nil) {
+			t.Errorf("the delete returned %v, and a head %v", deleteErr, result.Err)
+		}
 	}
 }

@@ -135,6 +135,13 @@ func (s *Service) recordRequest(sender caller, request any, response codec.Encod
 	case *protocol.RestoreRequest:
 		if isDenied {
 			addPrefix(audit.ActionRestore, request.Slice.Bucket, request.Slice.Prefix)
+		} else if request.Slice.Start == "" {
+			// Even a restore that changes nothing has compared the keys. It asks every shard, so the first one records that.
+			addPrefix(audit.ActionList, request.Slice.Bucket, request.Slice.Prefix)
+		}
+		// The commit has recorded the changed slides.
+		if restored, _ := response.(*protocol.RestoreResponse); !isDenied && !request.IsDryRun && (restored == nil || restored.Counts != protocol.RestoreCounts{}) {
+			s.Audit.WaitForActs()
 		}
 	case *protocol.SelectionSlice:
 		// A listing asks every shard, so the first one records it.
@@ -149,6 +156,9 @@ func (s *Service) recordRequest(sender caller, request any, response codec.Encod
 		if progress, _ := response.(*protocol.PurgeResponse); isDenied || progress != nil && progress.IsFirstPoll && sender.keys.Start == "" {
 			for _, prefix := range request.Prefixes {
 				addPrefix(audit.ActionPurge, request.Bucket, prefix)
+			}
+			if !isDenied {
+				s.Audit.WaitForActs()
 			}
 		}
 	}

@@ -76,7 +76,7 @@ func Serve(config Config) {
 	rpc.HandleJSON(config.Server, rpc.MethodSurveyReplicas, s.handleSurvey)
 	rpc.HandleJSON(config.Server, rpc.MethodSalvageReplicas, s.handleSalvage)
 	rpc.HandleJSON(config.Server, rpc.MethodForceMembers, s.handleForce)
-	rpc.HandleJSONFrom(config.ClientServer, rpc.MethodListLostTiles, control.AuditDenials(s.Audit, audit.ActionReadStatus, s.handlePage))
+	rpc.HandleJSONFrom(config.ClientServer, rpc.MethodListLostTiles, s.auditPage)
 	handleAdmin(s, rpc.MethodPlanRecovery, func(_ string, request planRequest) (*Plan, error) {
 		_, plan, err := s.planRecovery(request, selectAll)
 		if brokenLink, isBroken := errors.AsType[*brokenLinkError](err); isBroken && request.AcceptsRedirect {

@@ -18,6 +18,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/object"
 	"stripeseal/internal/shard"
 	"stripeseal/internal/shard/jobs"
@@ -71,6 +72,19 @@ func (s *Service) selectUploads(keys []tile.RoutingKey, isSelected func(context.
 		}
 	})
 	return slices.DeleteFunc(uploads, func(candidate upload) bool { return candidate.ID == "" })
+}
+
+// auditPage is handlePage with a record. A listing asks for every shard, so its first page stands for all.
+func (s *Service) auditPage(sender rpc.Sender, start tile.RoutingKey) (page, error) {
+	response, err := control.AuditDenials(s.Audit, audit.ActionReadStatus, s.handlePage)(sender, start)
+	if err == nil && start == "" && sender.AccessKey != "" {
+		scope := s.Agent.GetMap().Credentials[sender.AccessKey]
+		s.Audit.Add(&audit.Event{
+			Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionList, Outcome: audit.OutcomeOK,
+			Bucket: scope.Bucket, Slide: scope.Prefix, IsPrefix: true,
+		}, 1)
+	}
+	return response, err
 }
 
 func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response page, err error) {

@@ -66,7 +66,7 @@ func (r *request) getConfiguration() error {
 		if configuration.SealedCredentials, err = protocol.SealCredentials(credentials, publicKey, r.scope.SecretKey); err != nil {
 			return newBadRequest("InvalidArgument", "%v", err)
 		}
-		r.server.config.Audit.Add(&audit.Event{Caller: r.audit.caller, Action: audit.ActionCopyCredentials, Outcome: audit.OutcomeOK, Bucket: r.bucket}, 1)
+		r.server.config.Audit.AddAct(audit.Event{Caller: r.audit.caller, Action: audit.ActionCopyCredentials, Outcome: audit.OutcomeOK, Bucket: r.bucket}, nil)
 	}
 	return r.writeJSON(configuration)
 }

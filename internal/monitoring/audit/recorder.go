@@ -119,6 +119,13 @@ func (r *Recorder) AddAct(event Event, arguments any) {
 	}
 	r.Add(&event, 1)
 	if event.Outcome.mayHaveEffect() {
+		r.WaitForActs()
+	}
+}
+
+// WaitForActs waits briefly until the administrative acts of earlier calls to Add are stored.
+func (r *Recorder) WaitForActs() {
+	if r.getMap() != nil {
 		(*r.sink.Load()).FlushActs(actTimeout)
 	}
 }

@@ -59,7 +59,8 @@ func (f *Filter) matchesSlide(record *audit.Record) bool {
 		return false
 	case !record.IsPrefix:
 		slide := audit.GetSlide(f.Slide)
-		return strings.HasPrefix(slide, record.Slide) && record.HasName(slide) && !record.Action.IsAdministrative()
+		namesSlides := !record.Action.IsAdministrative() || record.Action == audit.ActionRestore
+		return strings.HasPrefix(slide, record.Slide) && record.HasName(slide) && namesSlides
 	}
 	keys, directories := tile.Scope(f.Slide).Expand()
 	for _, name := range slices.Concat(keys, directories, []string{audit.GetSlide(f.Slide)}) {

@@ -47,6 +47,7 @@ func TestFilterSelectsWholeNamesAndWhatMayIncludeThem(t *testing.T) {
 		{Filter{Slide: "S1"}, summary("slides", "S1."), true},
 		{Filter{Slide: "S1"}, summary("slides", "S1_2"), false},
 		{Filter{Slide: "S1"}, audit.Event{Action: audit.ActionPurge, Bucket: "slides", Slide: "S1_", IsPrefix: true, Detail: `{"is_partial":false}`}, false},
+		{Filter{Slide: "series/image.dcm"}, audit.Event{Action: audit.ActionRestore, Bucket: "slides", Slide: "series/"}, true},
 		{Filter{Credential: "other"}, summary("", ""), false},
 		{Filter{Credential: "owner"}, read(""), true},
 		{Filter{Slide: "study-1"}, audit.Event{Action: audit.ActionCreateBucket, Bucket: "slides"}, false},

@@ -187,10 +187,11 @@ func TestTwoWrongClocksMisdateNoChange(t *testing.T) {
 func TestFastMonotonicClockMisdatesNoChange(t *testing.T) {
 	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
 		machine := h.Machines[4]
-		machine.Process.WallClockOffset = -time.Hour
 		machine.Process.SetClockRate(1.2)
-		for range 100 {
-			h.Sleep(100 * time.Millisecond)
+		for step := range 400 {
+			if h.Sleep(100 * time.Millisecond); step == 200 {
+				machine.Process.WallClockOffset = -time.Hour
+			}
 			now, err := machine.Node.Clock.ReadSince(0, 0)
 			if dateError := now.LikelyTime.Sub(h.Main.WallTime()); err == nil && dateError.Abs() > snapshotMargin {
 				h.Fatalf("the time of a change would be %v late", dateError)

@@ -11,6 +11,7 @@ the version gets a range (level 4), and a restore to a time within it reports th
 
 The simulation then found a node with a wrong wall clock and a monotonic one that ran 20% fast, which dated changes up to 0.8 s late.
 A node now samples its peers again whenever its two clocks have drifted half a second apart, in either direction.
+That did not fix a second seed, in which the fast clock had advanced the verified time. That time now dates a change only if it is 2.5 s ahead.
 
 **Rejected.** A range whenever fewer than five clocks answer: one clock that is a year ahead would make those keys unknown for a year.
 A range whenever the cluster time jumps against the verified time: that cannot be told from a pause of all virtual machines, or from a shutdown.
