@@ -39,3 +39,10 @@ func TestNoDiskIsCreatedOnAnEmptyMountPoint(t *testing.T) {
 		}
 	}
 }
+
+func TestBindMountOfAnEmptyMountPointIsRecognized(t *testing.T) {
+	disk, hostDirectory := mount{"/mnt/disk-0", "/"}, mount{"/mnt/disk-0", "/mnt/hdd"}
+	if !hostDirectory.isParentOf(disk) || disk.isParentOf(hostDirectory) || disk.isParentOf(disk) {
+		t.Fatal("only the directory of the host may count as an unmounted disk")
+	}
+}

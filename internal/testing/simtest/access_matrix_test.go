@@ -83,6 +83,7 @@ func listMethodRules() []methodRule {
 		{rpc.MethodFindDirectory, &protocol.CatalogRequest{Bucket: bucket, Prefix: prefix}, "admin", nameScope},
 		{rpc.MethodPurge, &protocol.PurgeRequest{Bucket: bucket, Prefixes: []string{prefix}}, "admin", nameScope},
 		{rpc.MethodPurge, &protocol.PurgeRequest{Bucket: bucket, Prefixes: []string{prefix, "other/"}}, "admin", bucketScope},
+		{rpc.MethodCheckPurge, &protocol.PurgeRequest{Bucket: bucket, Prefixes: []string{prefix}}, "admin", nameScope},
 		{rpc.MethodLogPurge, protocol.PurgeReceipt{Bucket: bucket, Prefix: prefix}, "admin", nameScope},
 		{rpc.MethodListLegalHolds, protocol.ListLegalHoldsRequest{Bucket: bucket, Prefix: []byte(prefix)}, "admin", nameScope},
 		{rpc.MethodListLegalHolds, protocol.ListLegalHoldsRequest{Bucket: bucket, Prefix: []byte(prefix), IsForDelete: true}, "admin delete", nameScope},

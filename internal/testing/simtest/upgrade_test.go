@@ -10,12 +10,15 @@ import (
 	"stripeseal/internal/testing/simcluster"
 )
 
-// upgradeSeedPeriod makes every third seed start at feature level 2 or 3.
+// upgradeSeedPeriod makes every third seed start at feature level 2, and every sixth at level 3.
 const upgradeSeedPeriod = 3
 
 func getInitialLevel(seed uint64) clustermap.Level {
 	if seed%upgradeSeedPeriod == 0 {
-		return clustermap.Level2 + clustermap.Level(seed/upgradeSeedPeriod/2%2)
+		return clustermap.Level2
+	}
+	if seed%(2*upgradeSeedPeriod) == 1 {
+		return clustermap.Level3
 	}
 	return clustermap.LatestLevel
 }
