@@ -9,6 +9,7 @@ import (
 	"stripeseal/internal/base/rounds"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/node"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -41,9 +42,13 @@ func (r *trial) runOpenLoopPuts(firstIndex, count int, rate float64) (latencies 
 func TestOpenLoopPutsShareSyncs(t *testing.T) {
 	t.Parallel()
 	const putCount = 1500
-	runTrial(t, roundOptions, func(r *trial) {
+	// A commit to a new journal file takes a second sync, so the journals are small, and recycle their files before the count.
+	options := roundOptions
+	options.Settings.ChunkSize = 16 << 10
+	options.Configure = func(config *node.Config) { config.JournalCapacity, config.JournalExtentSize = 16<<20, 256<<10 }
+	runTrial(t, options, func(r *trial) {
 		r.WaitUntilHealthy()
-		r.runOpenLoopPuts(0, putCount, 600)
+		r.runOpenLoopPuts(2*putCount, 12*putCount, 600)
 		syncCount := 0
 		r.onStep = func(step simcluster.Step) {
 			if step.Kind == simcluster.StepSSDSync {
