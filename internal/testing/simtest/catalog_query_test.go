@@ -109,3 +109,19 @@ func TestLatePutIsRefusedExactlyAfterAPrefixDeleteOfItsKey(t *testing.T) {
 		})
 	}
 }
+
+// The leader's clock gains after the delete, so that its own note of it precedes the deadline of the put.
+func TestLeaderClockThatGainsDoesNotHidePrefixDelete(t *testing.T) {
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		r.Require(r.observer.putTiles(background, r.newTile("slide/other", 100)))
+		r.Sleep(10 * time.Second)
+		gateway, leader := r.newCaller("gateway:1"), r.findShard()[0].Process
+		abandoned := newRemoteCaller(gateway.process, time.Millisecond)
+		r.Sleep(2 * minCallerTimeout)
+		r.Require(r.observer.deletePrefix(background, "slide/late"))
+		leader.SetClockRate(2)
+		r.Sleep(time.Second)
+		leader.SetClockRate(1)
+		r.requireRefusedPut(gateway.client, abandoned, "slide/late")
+	})
+}
