@@ -188,7 +188,6 @@ Not done:
 
 - The simulation no longer rolls back only the SSD, or only the capacity disks, of a machine whose address was swapped.
 - From reading: the verified time follows a slow slew in full, and a fast one by only 0.05%. Repeated slews in both directions may thus pause expiry. That loses nothing.
-- Seen once by the slide index's author, with the index off: in seed 152 of `TestRandomFaults`, `status` claimed two survivable failures with four control replicas.
 - A recovery with an SSD copy from before the finalization kept level 3, in one run. A loss before the map's next checkpoint was not tried.
 
 ## A CI run that hung

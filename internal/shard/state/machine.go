@@ -160,6 +160,8 @@ func (s *Segment) readUsage(reader *wire.Reader) {
 type Machine struct {
 	// SegmentCacheCount is the number of segments above which only some are in memory. It may be set before Load.
 	SegmentCacheCount int
+	// BodyCache may be set before Load.
+	BodyCache *tileindex.BodyCache
 
 	scheduler sched.Scheduler
 	store     kv.Store

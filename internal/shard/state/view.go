@@ -29,7 +29,9 @@ func (v View) TryRLock() bool { return v.machine.mutex.TryRLock() }
 func (v View) RUnlock() { v.machine.mutex.RUnlock() }
 
 // GetIndex returns the shard's index, which needs no lock.
-func (v View) GetIndex() tileindex.Index { return tileindex.New(v.machine.store, v.machine.id) }
+func (v View) GetIndex() tileindex.Index {
+	return tileindex.New(v.machine.store, v.machine.id).WithBodyCache(v.machine.BodyCache)
+}
 
 // GetRangeState may be called with or without the lock.
 func (v View) GetRangeState() RangeState { return *v.machine.rangeState.Load() }

@@ -7,7 +7,25 @@ import (
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/storage/kv"
 )
+
+// replaceBlocks makes tiles the only indexed ones of shard 1.
+func replaceBlocks(t *testing.T, store kv.Store, tiles []Record) (removeBodies func()) {
+	t.Helper()
+	blocks, err := BuildBlocks(tiles, 256, math.MaxInt)
+	requireNoError(t, err)
+	added, removed := store.NewBatch(), store.NewBatch()
+	added.DeleteSpan(getBlockSpan(1))
+	for _, block := range blocks {
+		record, body := block.EncodeRecords()
+		added.Set(getBlockKey(1, codec.BlockRecordKind, block.LastKey), record)
+		added.Set(getBlockKey(1, codec.BlockBodyRecordKind, block.LastKey), body)
+		removed.Delete(getBlockKey(1, codec.BlockBodyRecordKind, block.LastKey))
+	}
+	requireNoError(t, added.Commit())
+	return func() { requireNoError(t, removed.Commit()) }
+}
 
 // Each round replaces the blocks. Its last lookups find no body, so only a filter can show that a key is new.
 func TestNewKeysNeedNoBlockBody(t *testing.T) {
@@ -19,23 +37,13 @@ func TestNewKeysNeedNoBlockBody(t *testing.T) {
 	}
 	for round := range 5 {
 		tiles := drawTiles(random, 3000)
-		blocks, err := BuildBlocks(tiles, 256, math.MaxInt)
-		requireNoError(t, err)
-		added, removed := store.NewBatch(), store.NewBatch()
-		added.DeleteSpan(getBlockSpan(1))
-		for _, block := range blocks {
-			record, body := block.EncodeRecords()
-			added.Set(getBlockKey(1, codec.BlockRecordKind, block.LastKey), record)
-			added.Set(getBlockKey(1, codec.BlockBodyRecordKind, block.LastKey), body)
-			removed.Delete(getBlockKey(1, codec.BlockBodyRecordKind, block.LastKey))
-		}
-		requireNoError(t, added.Commit())
+		removeBodies := replaceBlocks(t, store, tiles)
 		for _, record := range tiles {
 			if isNew(record.Key) || !isNew(record.Key+"!") {
 				t.Fatalf("round %d: %q is new or its successor is not, expected the opposite", round, record.Key)
 			}
 		}
-		requireNoError(t, removed.Commit())
+		removeBodies()
 		readCount := 0
 		for _, record := range tiles {
 			if !isNew(record.Key + "?") {

@@ -129,9 +129,19 @@ func (c *columns) appendTemplate(template *keyTemplate, previousText string) {
 	}
 }
 
+// sumTextLengths returns the size of the templates' texts, and consumes no column.
+func (c *columnReaders) sumTextLengths() int {
+	size, sharedLengths := c[textColumn].Len(), c[sharedLengthColumn]
+	for range min(sharedLengths.Len(), maxEncodedTileCount) {
+		size += sharedLengths.Int(2 * tile.MaxKeyLength)
+	}
+	return size
+}
+
 func (c *columnReaders) readTemplates() []keyTemplate {
 	templates, shapes := make([]keyTemplate, 0, c[sharedLengthColumn].Len()), &c[shapeColumn]
 	var texts strings.Builder
+	texts.Grow(c.sumTextLengths()) // The templates would retain each smaller buffer.
 	for previous := ""; c[sharedLengthColumn].Len() > 0 && len(templates) < maxEncodedTileCount; {
 		start, sharedLength := texts.Len(), c[sharedLengthColumn].Int(len(previous))
 		texts.WriteString(previous[:sharedLength])

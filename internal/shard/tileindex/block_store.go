@@ -41,6 +41,8 @@ type blockStore struct {
 	current *Block
 	body    *blockBody
 	err     error
+	// bodies may be nil.
+	bodies *BodyCache
 }
 
 func (s *blockStore) close() error {
@@ -92,9 +94,13 @@ func (s *blockStore) findEntry(key tile.RoutingKey) (Entry, bool) {
 	if key.IsCatalog() {
 		return Entry{}, false
 	}
-	if block := s.seekBlock(key); block != nil && key >= block.FirstKey && s.getBody() != nil {
-		if ordinal := s.body.findOrdinal(key); ordinal >= 0 && block.isLive(ordinal) {
-			return s.body.getEntry(block, ordinal), true
+	block := s.seekBlock(key)
+	if block == nil || key < block.FirstKey {
+		return Entry{}, false
+	}
+	if body := s.bodies.findBody(s); body != nil {
+		if ordinal := body.findOrdinal(key); ordinal >= 0 && block.isLive(ordinal) {
+			return body.getEntry(block, ordinal), true
 		}
 	}
 	return Entry{}, false

@@ -33,6 +33,7 @@ type Index struct {
 	store  kv.Store
 	id     clustermap.ShardID
 	caches *caches
+	bodies *BodyCache
 }
 
 // New returns the index of shard id in store.
@@ -42,7 +43,10 @@ func New(store kv.Store, id clustermap.ShardID) Index {
 
 // Read calls read with a reader of keys, and returns the first error of any of its calls.
 func (x Index) Read(keys tile.Range, read func(index *Reader)) error {
-	return ReadStore(x.store, x.id, keys, read)
+	return ReadStore(x.store, x.id, keys, func(index *Reader) {
+		index.blocks.bodies = x.bodies
+		read(index)
+	})
 }
 
 // ReadStore is Index.Read for the index of shard id in any state of a store.

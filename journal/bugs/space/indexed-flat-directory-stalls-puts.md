@@ -8,10 +8,13 @@
 
 A table for the whole process would also have served the applies of followers. In the simulation, the nodes and seeds of one process would then share it, and a run could depend on the earlier ones.
 
-**Result.** The tester's script, once: 11,998 puts a second, and 0.1 s at most.
+That passed the tester's script, but a copy that overwrites the indexed keys still made only 6,187 puts a second, with a stall of 24 s: each of five replicas decodes the block in its apply.
+So each node also has a cache of decoded blocks with long keys (`tileindex/body_cache.go`), for all its replicas.
 
-**Cost.** Up to 54 MiB on a node, for 30 million indexed tiles. Beyond that, filters are evicted and blocks are decoded again.
+**Result.** One run each: 11,998 new keys a second with 0.1 s at most, and 11,996 overwrites with under 0.1 s.
 
-**Left.** A get, an overwrite or a delete of an indexed flat key still decodes its block, and a split still counts requests and not their cost.
+**Cost.** Up to 54 MiB on a node for the filters of 30 million tiles, and 96 MiB for the blocks of one million.
 
-**Test.** `TestNewKeysNeedNoBlockBody`.
+**Left.** Beyond those sizes, blocks are decoded again. A split still counts requests and not their cost.
+
+**Tests.** `TestNewKeysNeedNoBlockBody` and `tileindex/body_cache_test.go`.
