@@ -16,6 +16,7 @@ import (
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/rpc"
 )
@@ -131,12 +132,56 @@ func TestRestoreAfterAPurgeDeletesNoKeyThatHadATile(t *testing.T) {
 	})
 }
 
+func TestKnownBugRestoreAfterAPurgeAtLevel3DeletesATile(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "deleted a key that had a tile", func(t *testing.T) {
+		runTrial(t, simcluster.Options{NodeCount: 5, Settings: clustermap.Settings{Level: clustermap.Level3}}, func(r *trial) {
+			r.Require(r.observer.client.CreateBucket(background, undeleteBucket))
+			r.setUndeletePeriod(time.Hour)
+			h := r.newSlideHistory(r.observer, "case-1", time.Hour)
+			h.putSmallTiles("", 1)
+			intact := h.getLastSnapshot()
+			h.putSmallTiles("", 1)
+			h.Require(getError(h.sender.client.PurgeName(background, undeleteBucket, h.name)))
+			h.requireNoDelete(intact)
+		})
+	})
+}
+
+func TestKnownBugThreeWrongClocksMisdateChanges(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "deleted a key that had a tile", func(t *testing.T) {
+		runTrial(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+			r.Require(r.observer.client.CreateBucket(background, undeleteBucket))
+			r.setUndeletePeriod(time.Hour)
+			h := r.newSlideHistory(r.observer, "case-1", time.Hour)
+			setClockOffsets(h.Machines, time.Minute)
+			h.Sleep(15 * time.Second)
+			h.putSmallTiles("", 1)
+			intact := h.getLastSnapshot()
+			setClockOffsets(h.Machines, 0)
+			h.Sleep(2 * time.Minute)
+			h.requireNoDelete(intact)
+		})
+	})
+}
+
+func (h *slideHistory) requireNoDelete(snapshot slideSnapshot) {
+	counts, err := h.sender.client.Restore(background, undeleteBucket, client.Selection{}, snapshot.takenAt)
+	if h.Require(err); counts.DeletedCount > 0 {
+		h.Fatalf("the restore has deleted a key that had a tile: %+v", counts)
+	}
+}
+
 func TestRestoreReplacesNoTileByAnUnreadableOne(t *testing.T) {
 	for name, stoppedCount := range map[string]int{"all nodes up": 0, "one node down": 1} {
 		t.Run(name, func(t *testing.T) {
 			runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
 				h.Require(getError(h.Administer(control.AdminRequest{Action: control.ChangeSettings, Settings: clustermap.Settings{SlideIndexDelay: time.Hour}})))
 				h.putSlide(100)
+				large := h.name + "/large.svs"
+				h.tiles[large] = modelTile{content: h.newObjectContent(600_000)}
+				h.Require(getError(h.sender.client.PutObject(background, undeleteBucket, newObject(large, h.tiles[large].content))))
 				intact := h.getLastSnapshot()
 				h.killAll()
 				for _, machine := range h.Machines[:3] {
@@ -224,10 +269,14 @@ func TestChangesOfAnUncertainTimeAreReported(t *testing.T) {
 
 func TestTileFromBeforeThePeriodWithALaterTimeIsKept(t *testing.T) {
 	runWithUndeletePeriod(t, 1, 0, 0, func(h *slideHistory) {
-		imported := h.newTile(h.name+".dzi", 100)
-		imported.ModifiedAt = h.Main.WallTime().Add(day).Truncate(time.Second)
-		h.tiles[imported.Key] = modelTile{content: imported.Data}
-		h.Require(getError(h.sender.client.Put(background, undeleteBucket, imported)))
+		// With two nodes down, one wrong clock makes the tile's time too late.
+		h.Machines[0].Kill()
+		h.Machines[1].Kill()
+		setClockOffsets(h.Machines[2:3], day)
+		h.Sleep(15 * time.Second)
+		h.putSmallTiles("", 1)
+		startIfStopped(h.Machines...)
+		h.WaitUntilHealthy()
 		h.setUndeletePeriod(time.Hour)
 		intact := h.getLastSnapshot()
 		h.requireRestore(intact, &client.RestoreCounts{})
