@@ -170,6 +170,15 @@ func testDeniedDeleteIsRetried(p *sitePair) {
 	if directories := p.getBackup().ProtectedDirectories; !slices.Equal(directories, []string{"a/"}) {
 		p.t.Fatalf("the protected directories are %q, expected a/", directories)
 	}
+	// The directory stays listed while a later put cannot replace the deleted version either.
+	p.putTiles(p.main, "second", "a/1")
+	running := p.startFollower(nil)
+	backup := p.waitForBackup("the put fails", func(backup status.Backup) bool { return backup.FailedTileCount > 0 })
+	if requireNoError(p.t, running.stop()); len(backup.ProtectedDirectories) == 0 {
+		p.t.Fatalf("the status is %+v, expected the protected directory", backup)
+	}
+	p.deleteTiles("a/1")
+	p.copyOnce(nil)
 	requireNoError(p.t, p.backup.store.ReleaseLegalHolds(p.t.Context(), p.bucket, hold))
 	p.startFollower(nil)
 	p.waitForBackup("the delete is repeated", func(backup status.Backup) bool { return len(backup.ProtectedDirectories) == 0 })
