@@ -161,7 +161,7 @@ func planFollower(current *state, table followerTable, request *protocol.Followe
 		}
 	}
 	switch isOwner := record.Owner == requested.Owner; {
-	case request.IsClaim && !isOwner:
+	case request.IsClaim && !isOwner && (request.ReplacedOwner == nil || *request.ReplacedOwner == record.Owner):
 		record.Owner, record.Sequence = requested.Owner, 0
 	case !request.IsClaim && isOwner && requested.Sequence > record.Sequence:
 		record.Sequence, record.Progress = requested.Sequence, requested.Progress

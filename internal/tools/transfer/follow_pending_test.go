@@ -339,3 +339,12 @@ func testLateWriteOfFormerOwner(p *sitePair) {
 		p.t.Fatalf("the late put returned %v and the backup has %q, expected that it lacks a/2", err, stored)
 	}
 }
+
+func testLateClaimOfFormerProcess(p *sitePair) {
+	p.copyOnce(nil)
+	name := clustermap.FollowerName{Bucket: p.bucket, Partition: 1, PartitionCount: 1}
+	late := protocol.FollowerRequest{Follower: clustermap.Follower{FollowerName: name, Source: p.bucket + "/", Owner: "dead"}, IsClaim: true, ReplacedOwner: new("")}
+	if stored, err := p.backup.store.UpdateFollower(p.t.Context(), late); err != nil || stored.Owner == late.Follower.Owner {
+		p.t.Fatalf("a claim from before the present owner's returned %+v and %v, expected no change", stored, err)
+	}
+}

@@ -438,7 +438,13 @@ func (r *followTrial) loseSource(lose func()) {
 	lose()
 	r.requireWrite(r.version, "new/tile")
 	r.startFollowers()
-	r.requireSuspension("the source refused the cursor")
+	// A recovery may bring back tiles whose content is lost.
+	now := time.Now()
+	if backup := r.waitForBackup("the comparison has ended", func(backup status.Backup) bool {
+		return backup.CompleteUntil.After(now) || backup.FailedTileCount > 0
+	}); !strings.Contains(backup.Suspension, "the source refused the cursor") {
+		r.t.Fatalf("the suspension is %q, expected a refused cursor", backup.Suspension)
+	}
 	r.requireVersions("studies/", expected)
 	r.rewriteSource()
 	r.confirmDeletes()

@@ -68,13 +68,15 @@ func (f *follower) claimRecord(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	request := protocol.FollowerRequest{Follower: record, IsClaim: true}
+	request := protocol.FollowerRequest{Follower: record, IsClaim: true, ReplacedOwner: &cmp.Or(previous, &clustermap.Follower{}).Owner}
 	if err := startComparison(&request.Follower.Progress, presentCursor); err != nil {
 		return err
 	}
-	stored, err := f.updateRecord(ctx, request)
+	stored, err := f.store.UpdateFollower(ctx, request)
 	if err != nil {
-		return err
+		return classifyRecordError(err)
+	} else if stored == nil || stored.Owner != record.Owner {
+		return errUnclaimed
 	}
 	if f.Deletes {
 		f.fenceFormerOwner(ctx, &stored.Progress)

@@ -4,10 +4,15 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
+	"stripeseal/client"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/transport/protocol"
 )
 
 func TestKnownBugFileWithoutARecordIsNotVerified(t *testing.T) {
@@ -44,6 +49,52 @@ func testKnownBugRepeatedRenames(r *importTrial) {
 	knownbug.ExpectFailure(r.T, "has no name", func(t *testing.T) {
 		if len(copies) < 7 {
 			t.Error("the backup has no name of the renamed tile")
+		}
+	})
+}
+
+// The partition of the new name is behind.
+func testKnownBugRenameAcrossPartitions(p *sitePair) {
+	first, names := protocol.ChangeFilter{PartitionCount: 2}, formatKeys("s%d/tile", 16)
+	oldName := names[slices.IndexFunc(names, first.IsInPartition)]
+	newName := slices.DeleteFunc(names, first.IsInPartition)[0]
+	p.putTiles(p.main, "content", oldName)
+	p.startFollower(func(job *Follow) { job.Partition.Count = 2 })
+	waitForPartition := func() {
+		now := time.Now()
+		p.waitForBackup("the first partition is current", func(backup status.Backup) bool {
+			return len(backup.Partitions) > 0 && backup.Partitions[0].CompleteUntil.After(now)
+		})
+	}
+	waitForPartition()
+	p.putTiles(p.main, "content", newName)
+	p.deleteTiles(oldName)
+	waitForPartition()
+	stored := p.listVersions(p.backup, "")
+	knownbug.ExpectFailure(p.t, "has no name", func(t *testing.T) {
+		if len(stored) == 0 {
+			t.Error("the backup has no name of the renamed tile")
+		}
+	})
+}
+
+func testKnownBugLateMetadataUnderALock(p *sitePair) {
+	const key, graceTime = "s.zarr/zarr.json", time.Second
+	ctx, settings := p.t.Context(), client.BucketSettings{Retention: new(time.Hour), MetadataGraceTime: new(graceTime), IsLocked: true}
+	requireNoError(p.t, p.backup.store.CreateBucket(ctx, p.bucket), p.backup.store.SetBucketSettings(ctx, p.bucket, settings))
+	p.putTiles(p.main, "first", key)
+	first, err := p.main.store.Head(ctx, p.bucket, key)
+	requireNoError(p.t, err)
+	p.copyOnce(nil)
+	_, err = p.main.store.Put(ctx, p.bucket, client.Tile{Key: key, Data: []byte("second"), ModifiedAt: first.ModifiedAt.Add(time.Millisecond)})
+	requireNoError(p.t, err)
+	time.Sleep(3 * graceTime)
+	p.startFollower(nil)
+	now := time.Now()
+	backup := p.waitForBackup("the round has ended", func(backup status.Backup) bool { return backup.FailedTileCount > 0 || backup.CompleteUntil.After(now) })
+	knownbug.ExpectFailure(p.t, "is denied", func(t *testing.T) {
+		if backup.FailedTileCount > 0 {
+			t.Error("the overwrite from the source's grace time is denied")
 		}
 	})
 }

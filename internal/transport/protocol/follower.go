@@ -14,6 +14,8 @@ type FollowerRequest struct {
 	Follower clustermap.Follower `json:"follower"`
 	// IsClaim instead sets the Owner. If there is no record, it creates one with the Cursor of Progress.
 	IsClaim bool `json:"is_claim,omitempty"`
+	// ReplacedOwner, unless nil, is the only Owner that a claim replaces. So the delayed claim of a dead process replaces no later one.
+	ReplacedOwner *string `json:"replaced_owner,omitempty"`
 	// ListsOrigins instead changes nothing. The response has the Origins of all followers into the Bucket and Prefix.
 	ListsOrigins bool `json:"lists_origins,omitempty"`
 	// Standby, unless nil, replaces that of the bucket if Progress is saved.

@@ -3,5 +3,5 @@
 - **Found by** a tester, a model.
 - **How it showed:** The two exited five times in a minute.
 - **Cause:** A replacement had the exit code of any failure.
-- **Fix:** A replacement and a failover exit with 3, which the unit does not restart.
-- **Test:** `TestFollow/retry`, `TestFollowerUnderRandomFaults`.
+- **Fix:** A replacement and a failover exit with 3, which the unit does not restart. A claim names the owner that it replaces, because the delayed claim of a dead process would now stop a follower for good.
+- **Test:** `TestFollow/retry`, `TestFollow/late-claim`, `TestFollowerUnderRandomFaults`.
