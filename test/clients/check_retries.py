@@ -126,7 +126,8 @@ def check_lost_response(client: str, operation: str) -> None:
     assert relay.has_lost, f"{key}: no response was lost: {result.stderr}"
     assert read_tile(key) == later, f"{key}: the retry has undone a later write"
     assert client != "boto3" or result.returncode == 0, f"{key}: the retry did not get its first result"
-    if operation == "put" and client in MAX_ATTEMPT_COUNTS:
+    # A retry with an ID gets its first result, as that of the AWS CLI 2.36 does.
+    if operation == "put" and client in MAX_ATTEMPT_COUNTS and result.returncode != 0:
         assert relay.attempt_count == MAX_ATTEMPT_COUNTS[client], f"{key}: {relay.attempt_count} attempts"
 
 

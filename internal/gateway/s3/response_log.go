@@ -155,6 +155,8 @@ func (l *responseLog) getSettledAge(number uint32) (age time.Duration, isInFligh
 	case response == nil, response.socket == nil && now > response.expiresAt:
 		return deliveredAge, false
 	case response.socket == nil:
+		// The leader may refuse attempts for a while, and its successor must get the same answer.
+		response.expiresAt = response.settledAt + protocol.MaxUnmarkedRetryDelay + retryTransitTime
 		return max(now-response.settledAt, 0), false
 	case response.retryDelay > 0:
 		return 0, false

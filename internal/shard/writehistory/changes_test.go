@@ -84,3 +84,16 @@ func TestCopyCountsAsReplacedByASummarizedChange(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyHasTheTimeOfItsFirstReplacement(t *testing.T) {
+	shard, key, origin := newTestShard(t), newKey("slide/0"), Origin{CallHash: 1}
+	shard.addWrite(PutLog, origin, key)
+	expected := shard.now + 1
+	for _, log := range []Log{TombstoneLog, PutLog, TombstoneLog} {
+		shard.now++
+		shard.addWrite(log, Origin{}, key)
+	}
+	if found := shard.history.FindCopies(&origin, []tile.RoutingKey{key})[0]; found.ReplacedAt != expected {
+		t.Errorf("ReplacedAt is %d, expected %d", found.ReplacedAt, expected)
+	}
+}

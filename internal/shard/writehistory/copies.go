@@ -1,6 +1,7 @@
 package writehistory
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ type Copy struct {
 	// InvocationID, CallHash and SignedAt are those of the copy's Origin.
 	InvocationID       protocol.InvocationID
 	CallHash, SignedAt uint32
-	// IsReplaced means that the key may have changed since. ReplacedAt is the ModifiedAt of its last known change.
+	// IsReplaced means that the key may have changed since. ReplacedAt is at most the ModifiedAt of the first such change.
 	IsReplaced  bool
 	ReplacedAt  int64
 	contentHash uint32
@@ -79,33 +80,38 @@ func (h *History) findCopy(routingKey tile.RoutingKey, callID uint64, id protoco
 			if key == nil || key.keyHash != keyHash || id.IsSet() && !id.Matches(write.InvocationID) {
 				continue
 			}
-			last := h.findLastChange(routingKey)
+			isReplaced, replacedAt := h.findReplacement(routingKey, write)
 			return Copy{
 				IsFound: true, HasInvocationID: id.IsSet(), Outcome: key.outcome, ModifiedAt: write.ModifiedAt,
 				InvocationID: write.InvocationID, CallHash: write.CallHash, SignedAt: write.SignedAt, contentHash: write.ContentHash,
-				IsReplaced: last.Position.IsAfter(write.Position), ReplacedAt: last.ModifiedAt,
+				IsReplaced: isReplaced, ReplacedAt: replacedAt,
 			}
 		}
 	}
 	return Copy{}
 }
 
-// findLastChange returns an upper bound of the position of the last change of key, and the time of its last change that
-// is known in detail. It requires the mutex.
-func (h *History) findLastChange(key tile.RoutingKey) (last Write) {
+// findReplacement reports whether key may have changed after replaced. It returns the ModifiedAt of the first such change,
+// or that of replaced if that is unknown. It requires the mutex.
+func (h *History) findReplacement(key tile.RoutingKey, replaced *Write) (isReplaced bool, modifiedAt int64) {
 	keyHash := hashKey(key)
+	var first *Write
 	for _, log := range [...]Log{PutLog, TombstoneLog} {
 		for _, searched := range h.listDetailed(log) {
 			index := searched.getIndex()
 			for _, hash := range [...]uint64{keyHash, NewSlideResult(key).keyHash} {
-				if _, write := index.getKey(index.numbers[hash]); write != nil && write.Position.IsAfter(last.Position) {
-					last = *write
+				for changed, write := index.getKey(index.numbers[hash]); changed != nil && write.Position.IsAfter(replaced.Position); changed, write = index.getKey(changed.previousNumber) {
+					if first == nil || first.Position.IsAfter(write.Position) {
+						first = write
+					}
 				}
 			}
 		}
 	}
-	last.Position = getLaterPosition(last.Position, getLaterPosition(h.summary.floors[PutLog], h.summary.slideFloors[getSlideHash(keyHash)]))
-	return last
+	if getLaterPosition(h.summary.floors[PutLog], h.summary.slideFloors[getSlideHash(keyHash)]).IsAfter(replaced.Position) {
+		return true, replaced.ModifiedAt
+	}
+	return first != nil, cmp.Or(first, replaced).ModifiedAt
 }
 
 // MayHaveForgotten reports whether FindCopies may miss a write with id, because it has been summarized. now is in cluster time.

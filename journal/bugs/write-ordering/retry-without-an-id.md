@@ -1,7 +1,7 @@
 # A retry of the AWS CLI deleted a later tile
 
 - **Found by** a tester, a model, with a relay that loses one response. `aws s3 rm` deleted the old tile and then the new one.
-- **Cause.** The manual said that the CLI sends an invocation ID. Recorded requests show otherwise: version 2 of the CLI and s5cmd send none, and rclone sends a new one with each attempt of a put.
+- **Cause.** The manual said that the CLI sends an invocation ID. Recorded requests show otherwise: the CLI 2.34.24 and s5cmd send none (2.36.47 does), and rclone sends a new one with each attempt of a put.
 
 ## What cannot be told apart
 
@@ -21,6 +21,9 @@ The leader refuses N − 1 equal requests with 500, and applies the next. No ans
 
 s5cmd needs about 45 s for 11 attempts, by its backoff. For it and rclone, a response therefore also counts as delivered if its connection was closed in order before the key changed,
 or is open and has acknowledged it. Without a proxy that is exact, since a close with unread input sends a reset.
+
+Two first guesses were wrong. A gateway forgot an orderly close after 5 s, so a new leader applied one of s5cmd's later attempts; a query now keeps the entry.
+The close was compared with the key's last change, so a second change hid the first.
 
 ## Ordinary writes that fail
 

@@ -1,0 +1,22 @@
+package s3
+
+import (
+	"testing"
+	"time"
+)
+
+func TestQueriedResponseStaysInDoubtForTheNextLeader(t *testing.T) {
+	for _, isQueried := range []bool{false, true} {
+		var log responseLog
+		response := log.add(&loggedResponse{})
+		log.endResponse(response, time.Minute)
+		if isQueried {
+			log.getSettledAge(response.number)
+		}
+		response.settledAt, response.expiresAt = response.settledAt-2*time.Minute, response.expiresAt-2*time.Minute
+		age, _ := log.getSettledAge(response.number)
+		checkEqual(t, "the response counts as delivered", age == deliveredAge, !isQueried)
+		age, _ = log.getSettledAge(response.number - 1)
+		checkEqual(t, "the age of a response of an earlier process", age, 0)
+	}
+}
