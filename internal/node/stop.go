@@ -35,12 +35,13 @@ func (p *process) stop() {
 	_ = running.AuditLog.Flush(auditFlushTimeout) // Stop keeps what is not stored.
 	saved := make(chan error, 1)
 	go func() {
-		saved <- errors.Join(running.AuditLog.Stop(), running.counters.save(), running.Host.ConfirmJournal(), running.Host.SaveFinalPosition())
+		saved <- errors.Join(running.AuditLog.Stop(), running.counters.save(), running.Host.ConfirmJournal(), running.Host.SaveFinalPosition(),
+			p.gateway.SaveResponses(running.config.SSD))
 	}()
 	select {
 	case err := <-saved:
 		if err != nil {
-			p.logger.Warn("cannot save the audit records, the device counters, or the journal's manifest or position", "error", err)
+			p.logger.Warn("cannot save the audit records, the device counters, the S3 responses, or the journal's manifest or position", "error", err)
 		}
 	case <-time.After(saveTimeout):
 	}

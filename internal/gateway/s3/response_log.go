@@ -31,6 +31,8 @@ type responseLog struct {
 	unconfirmed              map[uint32]*loggedResponse
 	// ended has the numbers of the responses that have no connection, oldest first.
 	ended []uint32
+	// stopped describes an earlier process.
+	stopped stoppedResponses
 }
 
 // loggedResponse is guarded by the mutex of its responseLog.
@@ -135,7 +137,7 @@ func (r *loggedResponse) isSent() bool {
 }
 
 // GetSettledAge returns for how long the caller of the response with number is known not to have waited for it.
-// It is 0 if the caller may still send a retry, or if an earlier process of this node has sent the response.
+// It is 0 if the caller may still send a retry, or if a crashed process of this node has sent the response.
 func (s *Server) GetSettledAge(number uint32) time.Duration {
 	for deadline := time.Now().Add(maxDeliveryWait); ; time.Sleep(deliveryPollInterval) {
 		if age, isInFlight := s.responses.getSettledAge(number); !isInFlight || time.Now().After(deadline) {
@@ -150,7 +152,7 @@ func (l *responseLog) getSettledAge(number uint32) (age time.Duration, isInFligh
 	defer l.mutex.Unlock()
 	response, now := l.unconfirmed[number], sched.Real{}.Now()
 	switch {
-	case number-l.firstNumber >= l.numberCount:
+	case number-l.firstNumber >= l.numberCount && !l.stopped.isDelivered(number):
 		return 0, false
 	case response == nil, response.socket == nil && now > response.expiresAt:
 		return deliveredAge, false

@@ -20,3 +20,15 @@ func TestQueriedResponseStaysInDoubtForTheNextLeader(t *testing.T) {
 		checkEqual(t, "the age of a response of an earlier process", age, 0)
 	}
 }
+
+func TestDeliveredResponsesAreKnownAfterAnOrderlyRestart(t *testing.T) {
+	var stopped, restarted responseLog
+	delivered, doubted := stopped.add(&loggedResponse{}), stopped.add(&loggedResponse{})
+	stopped.removeResponse(delivered)
+	stopped.endResponse(doubted, time.Hour)
+	restarted.decode(stopped.encode())
+	for number, expected := range map[uint32]time.Duration{delivered.number: deliveredAge, doubted.number: 0, doubted.number + 1: 0} {
+		age, _ := restarted.getSettledAge(number)
+		checkEqual(t, "settled age", age, expected)
+	}
+}

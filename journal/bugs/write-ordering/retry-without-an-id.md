@@ -42,6 +42,7 @@ A presigned request is therefore in doubt only after a failure of its connection
 That rule would also suit an immediate copy with a header signature, but would add 16 bytes and a lookup to every such write. It was not built.
 
 - **Cost.** 16 bytes for each write of these clients. A second CLI process that repeats the last call of an earlier one, after a change of its key and within 5 minutes, needs three attempts.
-  After a gateway's crash that holds for all its writes of the last 5 minutes.
+  While a gateway is down, and after its crash, that holds for all its writes of the last 5 minutes, and for s5cmd and rclone too.
+  One such put of rclone took 48 s after an orderly restart, so a stopping gateway now saves its log.
 - **Not covered.** The list in [Write ordering](../../../docs/write-ordering.md#retries-without-a-unique-id).
 - **Tests.** `TestUnmarkedRetryUndoesNothingAndASecondCallSucceeds`, `checkUnmarkedCalls`, and `test/clients/check_retries.py`.
