@@ -16,6 +16,7 @@ import (
 type checkpointProgress interface {
 	isNextRunUnfunded() bool
 	isNextRunLate() bool
+	getRequiredBytes() int64
 	isFirstRunOfGenerationDue() bool
 }
 
@@ -53,6 +54,7 @@ func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
 // startCompaction returns the estimated capacity bytes of the job. The caller holds the runner's lock.
 func (c *compactor) startCompaction(victims []*state.Segment, cause device.Cause) (cost int64) {
 	for _, victim := range victims {
+		c.tableCredit.recordMove(victim)
 		cost += int64(victim.LiveBytes) * int64(victim.Layout.GetStoredBytes()) / int64(victim.Layout.TileBytes)
 		if victim.IsShared() {
 			c.sharedPartBytes += victim.LiveBytes

@@ -75,6 +75,7 @@ type environment struct {
 	adoption       *adoptionState
 	retention      *retention
 	capacity       capacityModel
+	tableCredit    tableCredit
 	Details        *details.Source
 	// mayHaveRestoreLimits is false if the shard has no state.RestoreLimit.
 	mayHaveRestoreLimits atomic.Bool
@@ -121,7 +122,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	e.requestBase, e.scheduleReclaim = j.Checkpointer.requestBase, j.scheduleReclaim
 	j.Splitter = &Splitter{environment: e, sealer: j.Sealer, load: loadTracker{limit: node.splitLoad, windowStart: term.Now()}}
 	j.slides = &slideMaintainer{environment: e, unbalanced: map[tile.RoutingKey]struct{}{}}
-	e.Details, j.SlideIndexer = details.NewSource(term), newSlideIndexer(e)
+	e.Details, j.SlideIndexer = details.NewSource(term), newSlideIndexer(e, j.Checkpointer)
 	limits, err := state.ListRestoreLimits(term.State)
 	e.mayHaveRestoreLimits.Store(len(limits) > 0 || err != nil)
 	j.versions = &versionExpirer{environment: e, lock: sched.NewSemaphore(term.Scheduler, maxRestoreCount)}

@@ -98,6 +98,16 @@ func (r *retention) isFreeWaiting() bool {
 	return false
 }
 
+// isTileSegmentWaiting reports whether a segment other than a listing table is kept only until the next checkpoint.
+func (r *retention) isTileSegmentWaiting() bool {
+	for candidate := range r.term.State.GetSegments().VisitResident {
+		if !candidate.IsReferenced() && r.isKeptForCheckpoint(candidate) && !candidate.Layout.ID.IsListingTable() {
+			return true
+		}
+	}
+	return false
+}
+
 // sumUnreferencedBytes returns the size of the tiles in the segments that wait for their free.
 func (r *retention) sumUnreferencedBytes() (total int64) {
 	for candidate := range r.term.State.GetSegments().VisitResident {

@@ -16,12 +16,8 @@ import (
 	"stripeseal/internal/transport/protocol"
 )
 
-const (
-	// sweepsPerDelay is the number of searches for idle slides in each slide index delay.
-	sweepsPerDelay = 4
-	// Tables of up to a cheapTableDivisor-th of their tiles' size do not wait for the write budget.
-	cheapTableDivisor = 32
-)
+// sweepsPerDelay is the number of searches for idle slides in each slide index delay.
+const sweepsPerDelay = 4
 
 // SlideIndexOptions is set only by tests.
 type SlideIndexOptions struct {
@@ -35,6 +31,7 @@ type SlideIndexOptions struct {
 // each of its tasks writes the pages of one listing table.
 type SlideIndexer struct {
 	*environment
+	checkpoints checkpointProgress
 	// lastFenceIndex is at least the sequence of each write whose tile this term has indexed.
 	lastFenceIndex atomic.Uint64
 
@@ -48,8 +45,8 @@ type SlideIndexer struct {
 	intervalPercent time.Duration
 }
 
-func newSlideIndexer(e *environment) *SlideIndexer {
-	return &SlideIndexer{environment: e, sweptAt: e.term.Now(), intervalPercent: time.Duration(e.term.ID * 37 % 100)}
+func newSlideIndexer(e *environment, checkpoints checkpointProgress) *SlideIndexer {
+	return &SlideIndexer{environment: e, checkpoints: checkpoints, sweptAt: e.term.Now(), intervalPercent: time.Duration(e.term.ID * 37 % 100)}
 }
 
 // MayHaveIndexedAfter reports whether a block may have a tile that was written after fence, which is of this term.
@@ -117,18 +114,11 @@ func (x *SlideIndexer) advanceSweep(sweep *indexSweep, delay time.Duration) erro
 		return err
 	}
 	_, cost := checkpoint.ChooseGeometry(limits.geometry, limits.maxChunkSize, plan.pageBytes)
-	if !x.isFunded(int64(cost), plan.addedBytes) {
+	if !x.chargeTables(int64(cost), plan.addedBytes) {
 		sweep.hasSkipped = true
 		return nil
 	}
 	return x.term.RunWithoutHandover(func() error { return x.indexRuns(&plan, limits) })
-}
-
-// isFunded reports whether a table of cost capacity bytes may be written for tiles of tileBytes.
-func (x *SlideIndexer) isFunded(cost, tileBytes int64) bool {
-	x.state.RLock()
-	defer x.state.RUnlock()
-	return x.node.SlideIndex.IsUnbudgeted || cost <= max(tileBytes/cheapTableDivisor, x.state.GetTotals().GetCompactionBudget())
 }
 
 func (x *SlideIndexer) indexRuns(plan *indexPlan, limits stripeLimits) (failure error) {

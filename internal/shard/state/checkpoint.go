@@ -35,6 +35,8 @@ type CheckpointStatus struct {
 	// OverwrittenIndex is at least the VacatedIndex of each segment that a write has emptied, and the index of
 	// each overwrite of a large object. It is not stored.
 	OverwrittenIndex uint64
+	// ObjectOverwrittenIndex is at least the index of each overwrite of a large object. It is not stored.
+	ObjectOverwrittenIndex uint64
 	// WaitingSince is the Unix milliseconds of the first urgent write that the checkpoint lacks, or 0.
 	WaitingSince int64
 	checkpoint.Activity
@@ -164,6 +166,7 @@ func (c *applyContext) markVacated(id chunkstore.SegmentID) {
 // noteRemovedEntry keeps the segment of an overwritten tile for the last checkpoint, which lacks the new content.
 func (c *applyContext) noteRemovedEntry(entry *tileindex.Entry, isOverwritten bool) {
 	if isOverwritten && isLargeObject(entry) {
+		c.checkpoints.ObjectOverwrittenIndex = c.checkpoints.entryIndex
 		c.checkpoints.OverwrittenIndex, c.checkpoints.lastOverwriteIndex = c.checkpoints.entryIndex, c.checkpoints.entryIndex
 	}
 	if entry.Location.IsSealed() {
@@ -250,7 +253,7 @@ func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
 			s.SpentBytes, s.Manifest = int64(reader.Uvarint()), checkpoint.ReadManifest(reader)
 		})
 	}
-	s.lastOverwriteIndex = s.OverwrittenIndex
+	s.lastOverwriteIndex, s.ObjectOverwrittenIndex = s.OverwrittenIndex, s.OverwrittenIndex
 	m.segments.setMaxVacatedIndex(max(s.VacatedIndex, s.OverwrittenIndex))
 	s.keyLog.Reset(s.ChangeIndex)
 	s.committedIndex.Store(appliedIndex)

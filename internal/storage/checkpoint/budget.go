@@ -19,7 +19,7 @@ type Usage struct {
 	LogicalBytes, SpentBytes int64
 	// TurnoverBytes is the size of the last turnover, and TurnoverBalance what its seals have earned and nothing has spent.
 	TurnoverBytes, TurnoverBalance int64
-	StagedBytes                    int64
+	LiveBytes, StagedBytes         int64
 	// Age is the time since the last run.
 	Age time.Duration
 	// IsLoadStopped lifts the limit of the turnover, which would never end.
@@ -32,10 +32,15 @@ type Budget struct {
 	previous Usage
 	// reserveBytes is what recent writes have earned for checkpoints, less recent runs.
 	reserveBytes int64
+	// inheritedBytes is a lower bound of the tiles that came from a split or a recovery, which Usage.LogicalBytes omits.
+	inheritedBytes int64
 }
 
 // GetAllowance returns the bytes that the next run may store.
 func (b *Budget) GetAllowance(usage Usage) int64 {
+	// The turnover has the peak of the stored bytes, so deletes remove no earnings.
+	b.inheritedBytes = max(b.inheritedBytes, max(usage.TurnoverBytes, usage.LiveBytes)-usage.LogicalBytes)
+	usage.LogicalBytes += b.inheritedBytes
 	computeEarned := func(logicalBytes int64) int64 {
 		return int64(budgetShare * max(budgetRatio-usage.SealCost, 0) * float64(logicalBytes))
 	}
@@ -46,4 +51,13 @@ func (b *Budget) GetAllowance(usage Usage) int64 {
 		fundedBytes = min(fundedBytes, max(usage.TurnoverBalance+computeEarned(usage.StagedBytes), b.reserveBytes))
 	}
 	return max(fundedBytes, 0) + minAllowance + allowanceRate*int64(usage.Age/time.Second)
+}
+
+// IsRunJustified reports whether a run of runBytes may exceed the last allowance to free freedBytes of tiles. It may if
+// those tiles have earned its cost, so that such runs keep to the budget in the long run. It also may if their share
+// of the shard is that of a self-paying segment, which bounds dead space.
+func (b *Budget) IsRunJustified(runBytes, freedBytes int64) bool {
+	const minCreditRatio = 0.1
+	earnedBytes := max(budgetRatio-b.previous.SealCost, minCreditRatio) * float64(freedBytes)
+	return runBytes > 0 && earnedBytes >= float64(runBytes) || earnedBytes >= b.previous.SealCost*float64(b.previous.LiveBytes)
 }

@@ -1,0 +1,199 @@
+package simtest
+
+import (
+	"encoding/base64"
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/node"
+	"stripeseal/internal/testing/simcluster"
+)
+
+// steadyMix is a load whose rounds each write one slide and expire the oldest.
+type steadyMix struct {
+	slideCount, tileCount, tileSize, metadataSize int
+	// rescanInterval, unless 0, is the number of rounds between two overwrites of a slide.
+	rescanInterval int
+	// labelSize, unless 0, gives each live tile new metadata of that size in each round.
+	labelSize      int
+	undeletePeriod time.Duration
+	roundTime      time.Duration
+}
+
+func (r *trial) makeRandomMetadata(size int) client.Attributes {
+	if size == 0 {
+		return client.Attributes{}
+	}
+	value := make([]byte, size*3/4)
+	for index := range value {
+		value[index] = byte(r.random.Int())
+	}
+	return client.Attributes{Metadata: map[string]string{"label": base64.StdEncoding.EncodeToString(value)}}
+}
+
+func getMixKey(slide, index int) string { return fmt.Sprintf("slide-%d/%d", slide, index) }
+
+// putMixSlide returns the keys that were stored.
+func (r *trial) putMixSlide(mix steadyMix, slide int) (keys []string) {
+	tiles := make([]client.Tile, mix.tileCount)
+	for index := range tiles {
+		tiles[index] = client.Tile{Key: getMixKey(slide, index), Data: make([]byte, mix.tileSize), Attributes: r.makeRandomMetadata(mix.metadataSize)}
+	}
+	for index, result := range r.observer.client.PutBatch(background, simcluster.Bucket, tiles) {
+		if result.Err == nil {
+			keys = append(keys, tiles[index].Key)
+		}
+	}
+	return keys
+}
+
+func (r *trial) runMixRound(mix steadyMix, round int) {
+	endAt := r.World.Now() + mix.roundTime
+	putSlide := func(slide int) {
+		if storedCount := len(r.putMixSlide(mix, slide)); storedCount < mix.tileCount {
+			r.Fatalf("%d of %d tiles were stored", storedCount, mix.tileCount)
+		}
+	}
+	putSlide(round)
+	if mix.rescanInterval > 0 && round%mix.rescanInterval == 0 && round >= mix.slideCount/2 {
+		putSlide(round - mix.slideCount/2)
+	}
+	if round >= mix.slideCount {
+		r.deleteSlideDirectory(fmt.Sprint("slide-", round-mix.slideCount))
+	}
+	for slide := max(round-mix.slideCount+1, 0); slide < round && mix.labelSize > 0; slide++ {
+		for index := range mix.tileCount {
+			r.Require(getError(r.observer.client.SetAttributes(background, simcluster.Bucket, getMixKey(slide, index), r.makeRandomMetadata(mix.labelSize), client.Condition{})))
+		}
+	}
+	r.Sleep(max(endAt-r.World.Now(), 0))
+}
+
+func (r *trial) setMixUndeletePeriod(period time.Duration) {
+	r.Require(r.observer.client.SetBucketSettings(background, simcluster.Bucket, client.BucketSettings{UndeletePeriod: &period}))
+}
+
+// checkSteadyMix requires at most 2.0x in each turnover after the first, and no dead bytes once the load has stopped.
+func checkSteadyMix(t *testing.T, seed uint64, chooseMix func(r *trial) steadyMix) {
+	const reclaimTime, turnoverCount = 40 * time.Second, 3
+	settings := clustermap.Settings{ReclaimTime: reclaimTime, SlideIndexDelay: time.Second, ChunkSize: 128 << 10}
+	runTrial(t, simcluster.Options{Seed: seed, NodeCount: 5, ShardCount: 1, Settings: settings}, func(r *trial) {
+		mix := chooseMix(r)
+		t.Logf("%+v", mix)
+		if mix.undeletePeriod > 0 {
+			r.setMixUndeletePeriod(mix.undeletePeriod)
+		}
+		for turnover := range turnoverCount {
+			before := r.GetStatus()
+			for round := range mix.slideCount {
+				r.runMixRound(mix, turnover*mix.slideCount+round)
+			}
+			if turnover > 0 {
+				r.requireAmplificationLimit(before)
+			}
+		}
+		r.Sleep(mix.undeletePeriod + reclaimTime)
+		if current := r.GetStatus(); current.DeadBytes > current.LiveBytes/10 {
+			r.Fatalf("%d bytes are dead beside %d live bytes, one reclaim time after the load", current.DeadBytes, current.LiveBytes)
+		}
+	})
+}
+
+func TestRelabeledSlidesStayWithinTheAmplificationLimit(t *testing.T) {
+	t.Parallel()
+	checkSteadyMix(t, 0, func(*trial) steadyMix {
+		return steadyMix{slideCount: 12, tileCount: 40, tileSize: 24_000, labelSize: 380, roundTime: 5 * time.Second}
+	})
+}
+
+func TestRescansWithLargeMetadataStayWithinTheAmplificationLimit(t *testing.T) {
+	t.Parallel()
+	checkSteadyMix(t, 0, func(*trial) steadyMix {
+		return steadyMix{slideCount: 12, tileCount: 200, tileSize: 6000, metadataSize: 2000, rescanInterval: 4, roundTime: 3 * time.Second}
+	})
+}
+
+func TestRandomSteadyMixesStayWithinTheAmplificationLimit(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, 3, func(t *testing.T, seed uint64) {
+		checkSteadyMix(t, seed, func(r *trial) steadyMix {
+			choose := func(values ...int) int { return values[r.random.IntN(len(values))] }
+			mix := steadyMix{
+				slideCount: 10, tileSize: choose(1000, 6000, 24_000), metadataSize: choose(0, 100, 2000), rescanInterval: choose(0, 2, 4),
+				undeletePeriod: time.Duration(choose(0, 8)) * time.Second, roundTime: 4 * time.Second,
+			}
+			if mix.tileCount = 1_200_000 / mix.tileSize; mix.tileCount <= 50 {
+				mix.labelSize = choose(0, 300, 2000)
+			}
+			return mix
+		})
+	})
+}
+
+// The child has written nothing, so its checkpoints are paid by the tiles that it has inherited.
+func TestChildOfASplitReclaimsAfterALargeDelete(t *testing.T) {
+	t.Parallel()
+	const reclaimTime, slideCount, tileCount, tileSize = 20 * time.Second, 12, 1000, 4000
+	options := simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{ReclaimTime: reclaimTime, ChunkSize: 128 << 10}}
+	options.Configure = func(config *node.Config) { config.SplitTileCount = slideCount*tileCount - tileCount/2 }
+	runTrial(t, options, func(r *trial) {
+		var keys []string
+		for slide := range slideCount {
+			putTilesNamed(r.Cluster, r.observer.client, tileCount, tileSize, func(int) string {
+				keys = append(keys, fmt.Sprintf("slide-%d/%s", slide, getRandomName(len(keys), 100)))
+				return keys[len(keys)-1]
+			})
+		}
+		r.WaitForStatus("a split", time.Minute, func(current *status.Status) bool { return current.ShardCount > 1 })
+		r.Sleep(reclaimTime)
+		r.random.Shuffle(len(keys), func(a, b int) { keys[a], keys[b] = keys[b], keys[a] })
+		r.deleteKeysPaced(keys[:len(keys)*94/100], 15*time.Second)
+		r.WaitForStatus("the reclaim of the deleted tiles", reclaimTime, func(current *status.Status) bool {
+			return current.DeadBytes <= int64(len(keys)*tileSize/20)
+		})
+	})
+}
+
+func (r *trial) deleteKeysPaced(keys []string, duration time.Duration) {
+	const batchCount = 30
+	for batch := range batchCount {
+		for _, result := range r.observer.client.DeleteBatch(background, simcluster.Bucket, keys[batch*len(keys)/batchCount:(batch+1)*len(keys)/batchCount]) {
+			r.Require(result.Err)
+		}
+		r.Sleep(duration / batchCount)
+	}
+}
+
+// The deletes turn indexed tiles into records that need three times the reserve of the disks.
+func TestFullClusterReclaimsAfterAnUndeletePeriod(t *testing.T) {
+	t.Parallel()
+	const reclaimTime, undeletePeriod = 8 * time.Second, 36 * time.Second
+	runSeeds(t, 0, 0, func(t *testing.T, seed uint64) {
+		settings := clustermap.Settings{ReclaimTime: reclaimTime, SlideIndexDelay: time.Second, ChunkSize: 32 << 10}
+		runTrial(t, simcluster.Options{Seed: seed, NodeCount: 12, ShardCount: 2, CapacitySize: 6 << 20, Settings: settings}, func(r *trial) {
+			r.setMixUndeletePeriod(undeletePeriod)
+			mix := steadyMix{tileCount: 200, tileSize: 6000, metadataSize: 2000}
+			var keys []string
+			slide := 0
+			for ; r.GetStatus().FullShardCount == 0; slide++ {
+				keys = append(keys, r.putMixSlide(mix, slide)...)
+				r.Sleep(time.Second)
+			}
+			r.random.Shuffle(len(keys), func(a, b int) { keys[a], keys[b] = keys[b], keys[a] })
+			r.deleteKeysPaced(keys[:len(keys)*6/10], 30*time.Second)
+			r.WaitForStatus("the expiry of the retained tiles", 3*undeletePeriod, func(current *status.Status) bool { return current.RetainedBytes == 0 })
+			deadline := r.World.Now() + 6*reclaimTime
+			for storedCount := 0; storedCount < len(keys)/5; slide++ {
+				if current := r.GetStatus(); r.World.Now() > deadline {
+					r.Fatalf("%d tiles were accepted after the expiry, with %d dead bytes and checkpoints of %d", storedCount, current.DeadBytes, current.CheckpointBytes)
+				}
+				storedCount += len(r.putMixSlide(mix, slide))
+				r.Sleep(time.Second)
+			}
+		})
+	})
+}
