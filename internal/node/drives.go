@@ -110,7 +110,7 @@ func (n *Node) GetDeviceCounters() []device.Counters { return n.config.drives.ge
 
 // GetDiskStatuses returns the capacity disks by their index in GetDeviceCounters.
 func (n *Node) GetDiskStatuses() map[int]chunkstore.DiskStatus {
-	disks, drives := n.Chunks.GetStatus().Disks, n.config.drives
+	disks, drives := n.Chunks.MeasureDisks(), n.config.drives
 	drives.mutex.Lock()
 	defer drives.mutex.Unlock()
 	statuses := make(map[int]chunkstore.DiskStatus, len(disks))

@@ -22,6 +22,10 @@ const (
 	fileSystemReportDelay = 4 * time.Second
 )
 
+func getFileSystemReserveSize(space device.Space) int64 {
+	return min(space.Total/fileSystemReserveDivisor, maxFileSystemReserveSize)
+}
+
 // checkFileSystemSpace returns device.ErrNoSpace if a write of size bytes would leave less than the reserve for cause.
 func (d *capacityDisk) checkFileSystemSpace(size int, cause device.Cause, usesReserve bool) error {
 	if device.IsBlockDevice(d.file) {
@@ -33,7 +37,7 @@ func (d *capacityDisk) checkFileSystemSpace(size int, cause device.Cause, usesRe
 		level, size = ReserveAll, reservedWriteFactor*size
 	}
 	space, err := d.file.GetFileSystemSpace()
-	reserveSize := min(space.Total/fileSystemReserveDivisor, maxFileSystemReserveSize)
+	reserveSize := getFileSystemReserveSize(space)
 	remainingSize := space.Free + d.getPreallocatedSize(space.FileAllocatedSize) - int64(size)
 	if level < ReserveAll {
 		d.mutex.Lock()

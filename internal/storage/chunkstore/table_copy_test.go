@@ -176,3 +176,17 @@ func TestOpenDoesNotWaitForTheTableOfALargeDisk(t *testing.T) {
 		n.requireMissingCount(makeIDs(0, 10), 0)
 	})
 }
+
+// The area has hundreds of parts. The time is simulated.
+func TestLargeBlockDeviceGetsItsFirstTableCopyWithoutPauses(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.enableTableCopies(64 << 30)
+		n.useBlockDevices()
+		n.start()
+		n.sleep(20 * time.Second)
+		disk := n.store.getDisks()[0]
+		if _, err := disk.copy.area.readRoot(disk.file, &disk.label); err != nil {
+			t.Fatalf("the disk has no copy of its table: %v", err)
+		}
+	})
+}

@@ -15,6 +15,8 @@ const (
 	maxDirtySlotCount = 1 << 16
 	copyCheckInterval = time.Second
 	copyRetryDelay    = 10 * time.Minute
+	// The area of a block device is erased in at most maxErasePartCount parts, during half of the time.
+	maxErasePartCount = 4096
 )
 
 func (d *capacityDisk) runTableCopies() {
@@ -23,15 +25,33 @@ func (d *capacityDisk) runTableCopies() {
 		if delay = copyCheckInterval; !config.HasLevel3() {
 			continue
 		}
-		if err := d.useFiles(d.writeTableCopyIfDue); err != nil && !d.stopped.IsSet() {
+		startedAt, isErasing := config.Scheduler.Now(), false
+		err := d.useFiles(func() (err error) {
+			isErasing, err = d.writeTableCopyIfErased()
+			return err
+		})
+		if err != nil && !d.stopped.IsSet() {
 			config.Logger.Warn("cannot copy the slot table to its capacity disk", "file", d.config.Path, "error", err)
 			delay = copyRetryDelay
+		} else if isErasing {
+			delay = min(max(config.Scheduler.Now()-startedAt, time.Millisecond), copyCheckInterval)
 		}
 	}
 }
 
-// prepareCopyArea takes one step toward a durably reserved and erased area, and reports whether the disk has one.
-func (d *capacityDisk) prepareCopyArea() (isReady bool, err error) {
+// writeTableCopyIfErased erases the next part of the area, or else writes a copy if one is due.
+func (d *capacityDisk) writeTableCopyIfErased() (isErasing bool, err error) {
+	if isReserved, err := d.prepareCopyArea(); !isReserved {
+		return false, err
+	}
+	if isErased, err := d.eraseCopyAreaPart(); !isErased {
+		return true, err
+	}
+	return false, d.writeTableCopyIfDue()
+}
+
+// prepareCopyArea reserves the area if it is free, and reports whether the disk has one.
+func (d *capacityDisk) prepareCopyArea() (isReserved bool, err error) {
 	// The load drops a copy that an area without a reservation holds.
 	if err := d.useTableCopy(func(*tableCopy) error { return nil }); err != nil {
 		return false, err
@@ -42,12 +62,8 @@ func (d *capacityDisk) prepareCopyArea() (isReady bool, err error) {
 			d.changeCount++
 		}
 	}
-	isPossible := d.isServing() && d.table.hasCopyArea
-	d.mutex.Unlock()
-	if !isPossible {
-		return false, nil
-	}
-	return d.eraseCopyAreaPart()
+	defer d.mutex.Unlock()
+	return d.isServing() && d.table.hasCopyArea, nil
 }
 
 // eraseCopyAreaPart discards the next part of a reserved area, which may hold the residue of chunks until it has a root.
@@ -56,7 +72,7 @@ func (d *capacityDisk) eraseCopyAreaPart() (isErased bool, err error) {
 	err = d.useTableCopy(func(c *tableCopy) (err error) {
 		part := blockRun{first: c.area.first + c.erasedBlockCount, count: c.area.count - c.erasedBlockCount}
 		if device.IsBlockDevice(d.file) {
-			part.count = min(part.count, residueRunSlotCount*countBlocks(int64(d.store.config.MaxChunkSize)))
+			part.count = min(part.count, max(residueRunSlotCount*countBlocks(int64(d.store.config.MaxChunkSize)), c.area.count/maxErasePartCount+1))
 		}
 		if part.count > 0 {
 			err = d.writeDurably(func() error { return d.file.Discard(getBlockOffset(part.first), part.getSize()) })
@@ -82,9 +98,6 @@ func (d *capacityDisk) eraseCopyArea() (err error) {
 }
 
 func (d *capacityDisk) writeTableCopyIfDue() error {
-	if isReady, err := d.prepareCopyArea(); !isReady {
-		return err
-	}
 	// A copy takes memory in proportion to its table, so the disks take turns, unless one hangs.
 	if d.store.copyLock.Acquire(context.Background(), 1, time.Minute) {
 		defer d.store.copyLock.Release(1)

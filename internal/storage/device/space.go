@@ -17,6 +17,8 @@ type Space struct {
 	Total, Free int64
 	// FileAllocatedSize is what the file of GetFileSystemSpace has allocated.
 	FileAllocatedSize int64
+	// FileSystemID is equal for two files of one file system, or 0 if it is unknown.
+	FileSystemID uint64
 	// IsOutOfInodes means that fewer than minFreeInodeCount files can be created.
 	IsOutOfInodes bool
 }
@@ -50,6 +52,7 @@ func (f *directFile) getFileSystemSpace() (Space, error) {
 	var fileStats unix.Stat_t
 	err = unix.Fstat(descriptor, &fileStats)
 	space.FileAllocatedSize = fileStats.Blocks * statBlockSize
+	space.FileSystemID = uint64(fileStats.Dev) //nolint:unconvert // The type of Dev depends on the platform.
 	return space, f.describeError("fstat", err)
 }
 
