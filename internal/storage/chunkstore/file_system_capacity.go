@@ -42,10 +42,12 @@ func (d *capacityDisk) queryFileSystemSpace() device.Space {
 	return space
 }
 
-// limitAvailableBytes keeps the used bytes, and one available byte, because a size of 0 means a disk out of service.
+// limitAvailableBytes counts only the chunks as used, because the area of a table's copy is sparse too. It leaves one
+// available byte, because a size of 0 means a disk out of service.
 func (s *DiskStatus) limitAvailableBytes(limitBytes int64) {
-	missingBytes := max(s.AvailableBytes-max(limitBytes, 1), 0)
-	s.CapacityBytes -= missingBytes
-	s.AvailableBytes -= missingBytes
-	s.ReservedBytes = min(s.ReservedBytes, s.AvailableBytes)
+	if limitBytes >= s.AvailableBytes {
+		return
+	}
+	s.AvailableBytes = max(limitBytes, 1)
+	s.CapacityBytes, s.ReservedBytes = s.StoredBytes+s.AvailableBytes, min(s.ReservedBytes, s.AvailableBytes)
 }

@@ -9,7 +9,7 @@ import (
 func TestMeasuredCapacityIsLimitedByTheFileSystem(t *testing.T) {
 	const fileSystemSize = 8 << 20
 	runSimulation(t, 1, 1, func(n *testNode) {
-		n.diskSize = 1 << 30
+		n.enableTableCopies(8 << 30)
 		n.start()
 		if measured, expected := n.store.MeasureDisks()[0], n.store.GetStatus().Disks[0]; measured.CapacityBytes != expected.CapacityBytes {
 			t.Fatalf("CapacityBytes is %d on a large file system, expected %d", measured.CapacityBytes, expected.CapacityBytes)
