@@ -18,6 +18,7 @@ from pytorch_lightning.callbacks import ModelCheckpoint, OnExceptionCheckpoint
 from pytorch_lightning.tuner.tuning import Tuner
 from pytorch_lightning.utilities import CombinedLoader
 from test_torch import get_keys, upload_slides
+from torch.multiprocessing.spawn import ProcessRaisedException
 from torch.utils.data import DataLoader, IterableDataset
 
 from stripeseal import Client, StorageIndex
@@ -378,6 +379,77 @@ def test_predict_starts_at_position_of_loader(dataset: ShuffledTiles, tmp_path: 
     assert trainer.predict(PredictingModule(), loader) == expected[5:]
 
 
+class EvaluatingModule(RecordingModule, PredictingModule):
+    """Rank 0 reads a sample after each batch of an evaluation."""
+
+    def __init__(self, dataset: ShuffledTiles) -> None:
+        super().__init__(partial(TileLoader, dataset))
+        self.keys: list[str] = []
+
+    def validation_step(self, batch: list[str]) -> None:
+        self.keys += batch
+        loader: Any = self.trainer.test_dataloaders if self.trainer.testing else self.trainer.val_dataloaders
+        if self.trainer.is_global_zero:
+            next(iter(loader))
+
+    test_step = validation_step
+
+    def on_validation_end(self) -> None:
+        Path(self.trainer.default_root_dir, f"keys-{self.global_rank}.json").write_text(json.dumps(self.keys))
+
+
+@pytest.mark.parametrize("method", ["validate", "test"])
+def test_sample_of_evaluation_loader_does_not_move_it(dataset: ShuffledTiles, tmp_path: Path, method: str) -> None:
+    loader, module = TileLoader(dataset), EvaluatingModule(dataset)
+    trainer = create_trainer(tmp_path, limit_val_batches=2, limit_test_batches=2, default_root_dir=tmp_path)
+    getattr(trainer, method)(module, loader)
+    assert trainer.predict(module, loader) == list_consecutive_batches(dataset, 5)
+
+
+def test_sample_before_predict_is_refused(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    loader = TileLoader(dataset)
+    next(iter(loader))
+    with pytest.raises(RuntimeError, match="batch_index=1; read samples from another loader"):
+        create_trainer(tmp_path).predict(PredictingModule(), loader)
+
+
+class RankReadingModule(EvaluatingModule):
+    """Rank 0 reads an epoch before Lightning gets the loader."""
+
+    def train_dataloader(self) -> DataLoader[Any]:
+        loader = self.create_loader()
+        loader.dataset.set_epoch(0)  # type: ignore[attr-defined]
+        if self.trainer.is_global_zero:
+            list(loader)
+        return loader
+
+    val_dataloader = train_dataloader
+
+
+def test_ranks_in_different_epochs_validate_each_tile_and_do_not_train(
+    dataset: ShuffledTiles, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    options: dict[str, Any] = {"devices": 2, "strategy": "ddp_spawn", "default_root_dir": tmp_path}
+    with patch.dict(os.environ):  # Lightning sets MASTER_PORT.
+        create_trainer(tmp_path, **options).validate(RankReadingModule(dataset))
+    keys = [key for path in tmp_path.glob("keys-*") for key in json.loads(path.read_text())]
+    assert len(keys) == len(set(keys)) == 50
+    with patch.dict(os.environ), pytest.raises(ProcessRaisedException, match="TileLoaders are at different"):
+        create_trainer(tmp_path, **options).fit(RankReadingModule(dataset))
+
+
+def test_trainer_with_another_world_size_is_refused(
+    dataset: ShuffledTiles, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("RANK", "0")
+    monkeypatch.setenv("WORLD_SIZE", "2")
+    with pytest.raises(RuntimeError, match="between 2 ranks, but the Trainer has 1"):
+        create_trainer(tmp_path).predict(PredictingModule(), TileLoader(dataset))
+    whole = ShuffledTiles(dataset._client, dataset._index, batch_size=10, collate=get_keys, rank=0, world_size=1)
+    assert len(create_trainer(tmp_path).predict(PredictingModule(), TileLoader(whole)) or []) == 5
+
+
 class EpochSettingModule(CombinedModule):
     def on_train_epoch_start(self) -> None:
         loaders: Any = self.trainer.train_dataloader
@@ -390,6 +462,19 @@ def test_set_epoch_after_prefetch_is_refused(dataset: ShuffledTiles, tmp_path: P
     with pytest.raises(RuntimeError, match="call set_epoch in train_dataloader"):
         create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "step=14.ckpt")
     assert resumed.batches == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
+def test_run_that_resumes_from_last_step_of_epoch_follows_set_epoch(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    """Lightning skips the hook that calls set_epoch."""
+    original, resumed = (EpochSettingModule(partial(list_loader, dataset)) for _ in range(2))
+    create_trainer(tmp_path, 1).fit(original)
+    create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "step=5.ckpt")
+    assert resumed.batches == original.batches[5:]
+
+
+def list_loader(dataset: ShuffledTiles) -> Any:
+    return [TileLoader(dataset)]
 
 
 class PairModule(RecordingModule):

@@ -134,6 +134,38 @@ def test_rank_comes_from_later_process_group(
     assert sorted(keys) == list(client.list_keys())
 
 
+def run_rank_with_temporary_group(rank: int, dataset: ShuffledTiles, directory: Path) -> None:
+    loaders: list[Any] = [TileLoader(dataset)]
+    for start_method in ("fork", "spawn"):
+        options: dict[str, Any] = {"num_workers": 1, "persistent_workers": True}
+        loaders.append(TileLoader(dataset, multiprocessing_context=start_method, **options))
+        loaders.append(DataLoader(dataset, batch_size=None, multiprocessing_context=start_method, **options))
+
+    def check_tile_count(expected_count: int) -> None:
+        dataset.set_epoch(0)
+        assert [sum(map(len, loader)) for loader in loaders] == [expected_count] * len(loaders)
+
+    check_tile_count(100)
+    torch.distributed.init_process_group("gloo", f"file://{directory}/rendezvous", rank=rank, world_size=2)
+    loaders.append(TileLoader(dataset, multiprocessing_context="fork", **options))
+    check_tile_count(50)
+    torch.distributed.destroy_process_group()
+    check_tile_count(100)
+
+
+def test_workers_follow_start_and_end_of_process_group(
+    dataset: ShuffledTiles, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    start_processes(run_rank_with_temporary_group, (dataset, tmp_path), nprocs=2)
+
+
+def test_epoch_without_batches_ends(dataset: ShuffledTiles) -> None:
+    loader = TileLoader(ShuffledTiles(dataset._client, dataset._index, batch_size=101, drop_last=True))
+    assert read_epochs(loader, 2) == [[], []]
+    assert loader.epoch == 2
+
+
 def test_world_size_without_rank_is_rejected(dataset: ShuffledTiles, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("WORLD_SIZE", "2")
     with pytest.raises(ValueError, match="RANK is not set"):

@@ -13,6 +13,9 @@ from functools import partial
 from importlib import import_module
 from typing import Any
 
+import torch.distributed
+
+from stripeseal._group_rank import has_process_group
 from stripeseal._lightning_caller import LightningCaller, find_lightning_caller
 from stripeseal._references import list_referenced
 from stripeseal._versions import check_version, is_version_supported
@@ -39,14 +42,47 @@ def create_iterator(loader: TileLoader, caller: LightningCaller) -> Iterator[Any
     trainer = caller.trainer
     is_training_loader = loader in _list_tile_loaders(caller.package, trainer.train_dataloader)
     if not caller.is_loop:
-        return loader._read_batches(*loader._get_position()) if is_training_loader else loader._consume_batches()
+        loaders = trainer.val_dataloaders, trainer.test_dataloaders, trainer.predict_dataloaders
+        if is_training_loader or loader in _list_tile_loaders(caller.package, loaders):
+            return loader._read_batches(*loader._get_position())
+        return loader._consume_batches()
+    _check_world_size(loader, trainer)
     if trainer.predicting:
+        _check_position_source(loader)
+        _check_common_position(loader)
         return loader._read_batches(*loader._get_position())
     if trainer.training and is_training_loader:
         return _create_training_iterator(loader, caller)
     if trainer.training and loader not in _list_tile_loaders(caller.package, trainer.val_dataloaders):
         raise RuntimeError(_WRAPPER_MESSAGE)
-    return loader._read_batches(loader.epoch, 0)
+    # An iteration of one rank alone may have moved the loader to another epoch.
+    return loader._read_batches(trainer.strategy.broadcast(loader.epoch) if _is_divided(loader) else loader.epoch, 0)
+
+
+def _is_divided(loader: TileLoader) -> bool:
+    """Return whether all ranks of the Trainer read `loader` together."""
+    return loader.dataset._explicit_rank is None and loader.dataset._find_rank()[1] > 1
+
+
+def _check_world_size(loader: TileLoader, trainer: Any) -> None:
+    world_size = loader.dataset._find_rank()[1]
+    if loader.dataset._explicit_rank is None and world_size != trainer.world_size:
+        raise RuntimeError(
+            f"the process group or WORLD_SIZE divides the TileLoader's epoch between {world_size} ranks, but the "
+            f"Trainer has {trainer.world_size}; pass rank and world_size to ShuffledTiles, 0 and 1 for all tiles"
+        )
+
+
+def _check_common_position(loader: TileLoader) -> None:
+    """All ranks must call this together."""
+    if _is_divided(loader) and has_process_group():
+        positions: list[object] = [None] * torch.distributed.get_world_size()
+        torch.distributed.all_gather_object(positions, loader._get_position())
+        if len(set(positions)) > 1:
+            raise RuntimeError(
+                f"the ranks' TileLoaders are at different (epoch, batch_index): {positions}; "
+                "call set_epoch or load_state_dict on all ranks"
+            )
 
 
 def _create_training_iterator(loader: TileLoader, caller: LightningCaller) -> Iterator[Any]:
@@ -87,7 +123,7 @@ def _check_position_source(loader: TileLoader) -> None:
     if loader._position_source == "iteration" and loader.batch_index > 0:
         raise RuntimeError(
             f"an iteration outside training left the TileLoader at batch_index={loader.batch_index}; read samples "
-            "from another loader, or call loader.load_state_dict(loader.state_dict()) to train from there"
+            "from another loader, or call loader.load_state_dict(loader.state_dict()) to continue from there"
         )
 
 
@@ -170,6 +206,7 @@ class _TileLoaderCallback:
 
     def create_iterator(self, trainer: Any, loader: TileLoader) -> Iterator[Any]:
         self._attach_loaders(trainer)
+        _check_common_position(loader)
         return self._queues[loader].generate_batches(trainer)
 
     def setup(self, _trainer: Any, _module: Any, stage: str) -> None:

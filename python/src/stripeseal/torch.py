@@ -17,6 +17,7 @@ from stripeseal._archive import Tile
 from stripeseal._client import Client
 from stripeseal._concurrency import map_ordered
 from stripeseal._epoch import Block, RankSlice, plan_blocks, plan_rank, plan_worker
+from stripeseal._group_rank import GroupRank, has_process_group
 from stripeseal._index import StorageIndex
 from stripeseal._lightning_caller import find_lightning_caller
 from stripeseal._position import Position
@@ -32,14 +33,10 @@ _notified_dataset: ContextVar[object] = ContextVar("notified_dataset", default=N
 
 # The attribute in which Lightning records the assignments that it replays on a reconstructed loader.
 _ASSIGNMENTS_ATTRIBUTE = "__pl_attrs_record"
-_POSITION_ATTRIBUTES = "epoch", "batch_index"
+_POSITION_ATTRIBUTES = "epoch", "batch_index", "_position_source"
 
 # What last moved a TileLoader, unless a Lightning Trainer did: set_epoch or load_state_dict, or a yielded batch.
 _PositionSource = Literal["explicit", "iteration"] | None
-
-
-def _has_process_group() -> bool:
-    return torch.distributed.is_available() and torch.distributed.is_initialized()
 
 
 def _read_rank_variables() -> tuple[int, int]:
@@ -98,14 +95,10 @@ class ShuffledTiles(IterableDataset[Any]):
         self._seed, self._skip_missing = seed, skip_missing
         self._batch_size, self._buffer_size, self._drop_last = batch_size, buffer_size, drop_last
         self._explicit_rank = None if rank is None or world_size is None else _check_rank(rank, world_size)
-        self._group_rank: tuple[int, int] | None = None
+        self._group_rank = GroupRank()
         self._has_compared_ranks = False
         self._position = Position()
         self._compare_ranks()
-
-    def __getstate__(self) -> dict[str, Any]:
-        self._record_group_rank()  # A spawned worker has no process group.
-        return self.__dict__
 
     def __copy__(self) -> Self:
         duplicate = object.__new__(type(self))
@@ -142,17 +135,12 @@ class ShuffledTiles(IterableDataset[Any]):
     def __iter__(self) -> Iterator[Any]:
         return self._generate_batches(*self._position.start_iteration(self))
 
-    def _record_group_rank(self) -> None:
-        if _has_process_group():
-            self._group_rank = torch.distributed.get_rank(), torch.distributed.get_world_size()
-
     def _find_rank(self) -> tuple[int, int]:
         """Return the rank and the world size. A trainer may initialize the process group after __init__."""
-        self._record_group_rank()
-        return self._explicit_rank or self._group_rank or _read_rank_variables()
+        return self._explicit_rank or self._group_rank.find_rank() or _read_rank_variables()
 
     def _compare_ranks(self) -> None:
-        if self._has_compared_ranks or self._explicit_rank or not _has_process_group() or get_worker_info():
+        if self._has_compared_ranks or self._explicit_rank or not has_process_group() or get_worker_info():
             return
         gathered: list[object] = [None] * torch.distributed.get_world_size()
         torch.distributed.all_gather_object(gathered, self.order_parameters)
@@ -260,6 +248,8 @@ class TileLoader(DataLoader[Any]):
             position = self._get_next_position(*position)
             self._set_position(*position, source="iteration")
             yield batch
+        if self._batch_count == 0:  # drop_last has left no batch.
+            self._set_position(position[0] + 1, 0, source="iteration")
 
     def _read_batches(self, epoch: int, batch_index: int) -> Iterator[Any]:
         """Yield the batches of `epoch` from `batch_index`, without moving the position."""
