@@ -6,6 +6,7 @@ A restarted job continues where it has stopped. It may analyze a slide twice.
 
 import hashlib
 import sys
+from typing import Any
 
 import numpy as np
 import zarr
@@ -19,9 +20,21 @@ def analyze_deep_zoom(client: Client, slide: str) -> str:
     return hashlib.sha256(b"".join(digests[key] for key in sorted(digests))).hexdigest()
 
 
+def open_first_level(node: zarr.Group | zarr.Array[Any]) -> zarr.Array[Any]:
+    """Return the full resolution of the first image, also in a plate or in the layout of bioformats2raw."""
+    while isinstance(node, zarr.Group):
+        attributes: Any = node.attrs.get("ome", node.attrs)
+        if "multiscales" in attributes:
+            children = attributes["multiscales"][0]["datasets"]
+        else:
+            children = attributes.get("plate", {}).get("wells") or attributes.get("well", {}).get("images")
+        node = node[children[0]["path"] if children else "0"]
+    return node
+
+
 def analyze_zarr(client: Client, slide: str) -> str:
     with client.require_complete(slide):
-        pixels = zarr.open_array(StripesealStore(client, slide, read_only=True), path="0", mode="r")[...]
+        pixels = open_first_level(zarr.open(StripesealStore(client, slide, read_only=True), mode="r"))[...]
     return hashlib.sha256(np.ascontiguousarray(pixels).data).hexdigest()
 
 
@@ -35,6 +48,8 @@ def main(bucket: str, cursor_file: str) -> None:
                 print(change.slide, analyze(client, change.slide), flush=True)
             except IncompleteSlideError as error:
                 print(f"{error}; its next completion is a new event", file=sys.stderr)
+            except (LookupError, TypeError, ValueError) as error:  # A restart would fail at the same slide.
+                print(f"{change.slide} is no readable image: {error!r}", file=sys.stderr)
 
 
 if __name__ == "__main__":

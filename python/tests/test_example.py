@@ -42,14 +42,16 @@ def create_ome_zarr(directory: Path) -> str:
     pixels = np.random.default_rng(1).integers(1, 256, (3, 1536, 2048), dtype=np.uint8)
     axes = [{"name": "c", "type": "channel"}, {"name": "y", "type": "space"}, {"name": "x", "type": "space"}]
     datasets = [
-        {"path": str(level), "coordinateTransformations": [{"type": "scale", "scale": [1, 2**level, 2**level]}]}
+        {"path": f"s{level}", "coordinateTransformations": [{"type": "scale", "scale": [1, 2**level, 2**level]}]}
         for level in range(3)
     ]
     attributes = {"ome": {"version": "0.5", "multiscales": [{"axes": axes, "datasets": datasets}]}}
-    group = zarr.create_group(directory / "b.zarr", attributes=attributes)
+    zarr.create_group(directory / "a-without-image.zarr").create_array("table", data=np.ones(3))
+    root = zarr.create_group(directory / "b.zarr", attributes={"ome": {"bioformats2raw.layout": 3}})
+    group = root.create_group("0", attributes=attributes)
     for level in range(3):
         data = pixels[:, :: 2**level, :: 2**level]
-        group.create_array(str(level), data=data, chunks=(1, 96, 96), dimension_names=["c", "y", "x"])
+        group.create_array(f"s{level}", data=data, chunks=(1, 96, 96), dimension_names=["c", "y", "x"])
     return hashlib.sha256(pixels.data).hexdigest()
 
 

@@ -3,6 +3,7 @@ package tile
 import (
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -43,6 +44,12 @@ const (
 	ComparisonLost      Comparison = "lost"
 	ComparisonUnknown   Comparison = "unknown"
 )
+
+// ComparedSizePrefix starts a size that takes the place of an ETag. A ComparisonUnknown then needs that size.
+const ComparedSizePrefix = "size="
+
+// FormatComparedSize returns what takes the place of an ETag to compare a size.
+func FormatComparedSize(size int64) string { return ComparedSizePrefix + strconv.FormatInt(size, 10) }
 
 // IfMatchRecord is the PAX record with which a member of a tar upload replaces only a tile that has the given MD5.
 const IfMatchRecord = "STRIPESEAL.if-match"

@@ -3,6 +3,7 @@ package s3
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
@@ -48,11 +49,13 @@ func (r *request) compareETags() error {
 			return err
 		}
 		for index, result := range results {
-			comparison := tile.ComparisonDifferent
-			if digest, partCount, isValid := parseETag(pairs[2*len(comparisons)+1]); result.Err != nil {
+			comparison, etag := tile.ComparisonDifferent, pairs[2*len(comparisons)+1]
+			if digest, partCount, isValid := parseETag(etag); result.Err != nil {
 				comparison = tile.ComparisonAbsent
 			} else if result.Info.MD5 == tile.LostMD5 && isLost[part[index]] {
-				comparison = tile.ComparisonUnknown
+				if !strings.HasPrefix(etag, tile.ComparedSizePrefix) || etag == tile.FormatComparedSize(int64(result.Info.Size)) {
+					comparison = tile.ComparisonUnknown
+				}
 			} else if isValid && digest == result.Info.MD5 && partCount == result.Info.GetPartCount() {
 				if comparison = tile.ComparisonEqual; isLost[part[index]] {
 					comparison = tile.ComparisonLost

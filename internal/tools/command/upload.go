@@ -2,8 +2,11 @@ package command
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,6 +49,11 @@ func (c *Upload) Run(ctx context.Context) (err error) {
 	if config.TLS, err = tlsconfig.LoadClient(c.TLSCA); err != nil {
 		return err
 	}
+	if c.Watch {
+		if job.HistoryDirectory, err = c.createHistoryDirectory(); err != nil {
+			return err
+		}
+	}
 	bucket, err := s3client.NewBucket(config)
 	if err != nil {
 		return err
@@ -54,4 +62,25 @@ func (c *Upload) Run(ctx context.Context) (err error) {
 	return progress.RunTransfer(ctx, progress.Words{Verb: "uploaded", Noun: "files"}, func(observer progress.Observer) (progress.Summary, error) {
 		return upload.SendSlides(ctx, bucket, job, observer)
 	})
+}
+
+// createHistoryDirectory returns one that is the same for each watch of the directory, endpoints and destination.
+func (c *Upload) createHistoryDirectory() (string, error) {
+	source, err := filepath.Abs(c.Directory)
+	if err != nil {
+		return "", err
+	}
+	identity := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", source, slices.Sorted(slices.Values(c.Endpoints)), strings.TrimSuffix(c.Destination, "/")))
+	directory, err := os.UserConfigDir()
+	if err == nil {
+		directory = filepath.Join(directory, "stripeseal", "upload", fmt.Sprintf("%x", identity))
+		err = os.MkdirAll(directory, 0o700)
+	}
+	if err != nil {
+		// A service may have no home directory.
+		directory = filepath.Join(os.TempDir(), fmt.Sprintf("stripeseal-upload-%x", identity))
+		fmt.Fprintf(os.Stderr, "%v; the record of the uploads is in %s, and deleted slides are uploaded again if that is lost\n", err, directory)
+		err = os.MkdirAll(directory, 0o700)
+	}
+	return directory, err
 }

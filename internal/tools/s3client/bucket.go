@@ -24,7 +24,6 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/encoding/httpbinding"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
@@ -43,9 +42,6 @@ const (
 	unavailableAvoidanceTime = 10 * time.Second
 	maxIdleConnectionCount   = 1024
 )
-
-// linkErrorCodes have the status 400, and mean that the body of a request was stalled, truncated or damaged.
-var linkErrorCodes = []string{"RequestTimeout", "IncompleteBody", "XAmzContentSHA256Mismatch", "BadDigest"}
 
 // Config selects a bucket. Requests are path-style.
 type Config struct {
@@ -67,6 +63,7 @@ type Bucket struct {
 	endpoints    []*endpoint
 	requestCount atomic.Uint64
 	leaders      leaderCache
+	link         linkLimiter
 	// hasBatchReads is set by DetectBatchReads.
 	hasBatchReads bool
 	// objectErrorTimeout, unless 0, is how long a read of one object is retried while the source answers with an error.
@@ -183,10 +180,7 @@ func isRetryable(err error) bool {
 	}
 	_, isSent := errors.AsType[*smithyhttp.ResponseError](err)
 	status := getStatusCode(err)
-	if failure, hasCode := errors.AsType[smithy.APIError](err); hasCode && slices.Contains(linkErrorCodes, failure.ErrorCode()) {
-		return true
-	}
-	return isSent && (errors.Is(err, io.ErrUnexpectedEOF) || status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
+	return isSent && (errors.Is(err, io.ErrUnexpectedEOF) || status < http.StatusMultipleChoices || isLinkError(err) || status == http.StatusTooManyRequests ||
 		status >= http.StatusInternalServerError && status != http.StatusNotImplemented)
 }
 

@@ -95,7 +95,7 @@ func (b *Bucket) ExtractArchive(ctx context.Context, overwrites bool, buildArchi
 		if isRetry = true; err != nil || len(archive) == 0 {
 			return nil, err
 		}
-		return b.exchangeBodies(ctx, target, http.MethodPut, query, archive)
+		return sendBody(&b.link, len(archive), func() ([]byte, error) { return b.exchangeBodies(ctx, target, http.MethodPut, query, archive) })
 	})
 	return err
 }
@@ -123,9 +123,11 @@ func (b *Bucket) CreateUpload(ctx context.Context, key, contentType string) (*Mu
 func (u *MultipartUpload) SendPart(ctx context.Context, index int, content, digest []byte) error {
 	number := new(int32(index + 1))
 	output, err := sendRequest(ctx, u.bucket, func(target *endpoint) (*s3.UploadPartOutput, error) {
-		return target.client.UploadPart(ctx, &s3.UploadPartInput{
-			Bucket: &u.bucket.config.Bucket, Key: u.key, UploadId: u.id, PartNumber: number,
-			Body: bytes.NewReader(content), ContentMD5: new(base64.StdEncoding.EncodeToString(digest)),
+		return sendBody(&u.bucket.link, len(content), func() (*s3.UploadPartOutput, error) {
+			return target.client.UploadPart(ctx, &s3.UploadPartInput{
+				Bucket: &u.bucket.config.Bucket, Key: u.key, UploadId: u.id, PartNumber: number,
+				Body: bytes.NewReader(content), ContentMD5: new(base64.StdEncoding.EncodeToString(digest)),
+			})
 		})
 	})
 	if err != nil {

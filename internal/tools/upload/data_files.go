@@ -8,11 +8,10 @@ import (
 	"path"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 )
 
-// This file checks MRXS, VSI and DICOMDIR slides, whose pixels are in the large files of named subdirectories.
+// This file checks VSI and DICOMDIR slides, whose pixels are in the large files of named subdirectories, as those of MRXS are.
 
 const (
 	mrxsSettingsName = "Slidedat.ini"
@@ -27,7 +26,7 @@ var (
 func isNotEmpty(content *io.SectionReader) bool { return content.Size() > 0 }
 
 // requireFiles takes names below the slide's directory. Their writers ignore case, and omit none.
-func (i *inspection) requireFiles(names []string, isWhole endCheck) error {
+func (i *inspection) requireFiles(names []string, isWhole endCheck) (named []*file, err error) {
 	files := make(map[string]*file, len(i.files))
 	for _, found := range i.files {
 		files[strings.ToLower(found.key)] = found
@@ -35,11 +34,11 @@ func (i *inspection) requireFiles(names []string, isWhole endCheck) error {
 	for _, name := range names {
 		found := files[strings.ToLower(i.name+name)]
 		if found == nil {
-			return fmt.Errorf("its descriptor implies %q, which is missing", i.name+name)
+			return nil, fmt.Errorf("its descriptor implies %q, which is missing", i.name+name)
 		}
-		found.isWhole = isWhole
+		found.isWhole, named = isWhole, append(named, found)
 	}
-	return nil
+	return named, nil
 }
 
 // requireOuterDescriptor checks the file beside the slide's directory.
@@ -52,36 +51,6 @@ func (i *inspection) requireOuterDescriptor() error {
 	return nil
 }
 
-// checkMRXS requires the index and the data files that Slidedat.ini names.
-func (i *inspection) checkMRXS() error {
-	if err := i.requireOuterDescriptor(); err != nil {
-		return err
-	}
-	var names []string
-	isDecoded, err := i.readSignedDescriptor(i.name+mrxsSettingsName, '[', func(content []byte, _ any) error {
-		settings := map[string]string{}
-		for line := range strings.Lines(string(content)) {
-			name, value, _ := strings.Cut(line, "=")
-			settings[strings.TrimSpace(name)] = strings.TrimSpace(value)
-		}
-		fileCount, err := strconv.Atoi(settings["FILE_COUNT"])
-		names = []string{settings["INDEXFILE"]}
-		for index := range min(fileCount, len(settings)) {
-			names = append(names, settings["FILE_"+strconv.Itoa(index)])
-		}
-		if err != nil || slices.Contains(names[1:], "") {
-			return fmt.Errorf("it lacks FILE_COUNT or one of the %d names of data files", fileCount)
-		} else if names[0] == "" {
-			names[0] = "Index.dat"
-		}
-		return nil
-	}, nil)
-	if !isDecoded {
-		return err
-	}
-	return i.requireFiles(names, isNotEmpty)
-}
-
 // checkVSI expects a stack, and a file in each. An image that is small enough has none.
 func (i *inspection) checkVSI() error {
 	if !i.hasFileInside() {
@@ -91,10 +60,30 @@ func (i *inspection) checkVSI() error {
 	}
 	for _, found := range i.files {
 		if strings.EqualFold(path.Ext(found.key), ".ets") {
-			found.isWhole = isNotEmpty
+			found.isWhole = isWholeETS
 		}
 	}
 	return i.requireOuterDescriptor()
+}
+
+// isWholeETS reports whether the table of the tiles, and each tile, lies within content. It is true for other formats.
+func isWholeETS(content *io.SectionReader) bool {
+	const signature, headerSize, maxRank = "SIS\x00", 44, 64
+	header := readRange(content, 0, min(content.Size(), headerSize))
+	if !strings.HasPrefix(signature, string(header[:min(len(header), len(signature))])) {
+		return true
+	} else if len(header) < headerSize {
+		return false
+	}
+	// An entry has a reserved field, the coordinates, an offset of 8 bytes, a size and another reserved field.
+	entrySize := 20 + 4*int64(min(binary.LittleEndian.Uint32(header[12:]), maxRank))
+	table := readRange(content, int64(binary.LittleEndian.Uint64(header[32:])), entrySize*int64(binary.LittleEndian.Uint32(header[40:])))
+	for entry := range slices.Chunk(table, int(entrySize)) {
+		if location := entry[entrySize-16:]; binary.LittleEndian.Uint64(location)+uint64(binary.LittleEndian.Uint32(location[8:])) > uint64(content.Size()) {
+			return false
+		}
+	}
+	return table != nil
 }
 
 // checkDICOMDIR requires each Referenced File ID.
@@ -113,5 +102,6 @@ func (i *inspection) checkDICOMDIR() error {
 			names = append(names, strings.ReplaceAll(strings.Trim(string(name), " \x00"), `\`, "/"))
 		}
 	}
-	return i.requireFiles(names, isWholeDICOM)
+	_, err = i.requireFiles(names, isWholeDICOM)
+	return err
 }

@@ -15,14 +15,14 @@ const (
 	groupFileMeta = 0x0002
 	groupItems    = 0xfffe
 
+	tagSOPClass         = 0x0002_0002
 	tagTransferSyntax   = 0x0002_0010
 	tagDirectoryRecords = 0x0004_1220
-	tagRows             = 0x0028_0010
-	tagSpectroscopyData = 0x5600_0020
 	tagPixelData        = 0x7fe0_0008 // The first of three, for the types of samples.
 	tagItem             = 0xfffe_e000
 
-	implicitSyntax = "1.2.840.10008.1.2"
+	wholeSlideClass = "1.2.840.10008.5.1.4.1.1.77.1.6"
+	implicitSyntax  = "1.2.840.10008.1.2"
 )
 
 var (
@@ -32,7 +32,7 @@ var (
 	otherSyntaxes = []string{implicitSyntax + ".2", implicitSyntax + ".1.99"}
 )
 
-// isWholeDICOM reports whether content ends with a whole data element, and an image with its pixel data. It is true for other
+// isWholeDICOM reports whether content ends with a whole data element, and a whole-slide image with its pixel data. It is true for other
 // formats, and for encodings that it cannot follow.
 func isWholeDICOM(content *io.SectionReader) bool {
 	const signature = "DICM\x02\x00"
@@ -67,19 +67,25 @@ func isWholeDICOM(content *io.SectionReader) bool {
 			length, offset = binary.LittleEndian.Uint32(append(readRange(content, offset, 4), 0, 0, 0, 0)), offset+4
 		}
 		if depth == 0 {
-			lastTag, isImage = tag, (isImage || tag == tagRows) && tag != tagSpectroscopyData
+			lastTag = tag
 		}
 		switch {
 		case length == undefinedLength:
 			depth, length = depth+1, 0
 		case group == groupItems && tag != tagItem:
 			depth--
+		case tag == tagSOPClass:
+			isImage = readUID(content, offset, length) == wholeSlideClass
 		case tag == tagTransferSyntax:
-			syntax = strings.Trim(string(readRange(content, offset, int64(length))), " \x00")
+			syntax = readUID(content, offset, length)
 		}
 		offset += int64(length)
 	}
 	return depth == 0 && lastTag >= tagDirectoryRecords && (!isImage || lastTag >= tagPixelData)
+}
+
+func readUID(content *io.SectionReader, offset int64, length uint32) string {
+	return strings.Trim(string(readRange(content, offset, int64(length))), " \x00")
 }
 
 func isBlank(content []byte) bool {

@@ -4,15 +4,24 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"stripeseal/internal/base/tile"
 )
 
-// This file decides whether a scanner has finished a slide. No elapsed time counts as evidence.
+// This file decides whether a scanner has finished a slide. Elapsed time alone is no evidence.
+
+const (
+	// One rename may give a file and its directory times that differ by maxTimeDifference nanoseconds.
+	maxTimeDifference = int64(20 * time.Millisecond)
+	// maxCopyPause is how long a watch waits for the next file of a copy that has brought the marker early.
+	maxCopyPause = 20 * time.Second
+)
 
 var errTemporary = errors.New("its name is temporary, so it is unfinished; rename or remove it")
 
@@ -54,29 +63,39 @@ func (s *slide) shareMarker() {
 
 // checkMarker returns nil if the slide has a marker. One that is older than a file is from an earlier scan. hasAllFiles means
 // that a descriptor shows that no file is missing.
-func (s *slide) checkMarker(hasAllFiles bool) error {
-	paths := slices.Concat(s.listMarkerPaths(s.markerPattern), s.outerMarkerPaths)
+func (c *Config) checkMarker(found *slide, hasAllFiles bool) error {
+	paths := slices.Concat(found.listMarkerPaths(found.markerPattern), found.outerMarkerPaths)
 	failure := fmt.Errorf("the marker %q does not exist", paths[0])
 	for _, path := range paths {
 		marker, err := os.Stat(path)
 		if err != nil || marker.IsDir() {
 			continue
 		}
-		index := slices.IndexFunc(s.files, func(found *file) bool {
-			return found.modifiedAt > marker.ModTime().UnixNano() && !tile.IsCompletionMarker(found.key)
+		index := slices.IndexFunc(found.files, func(member *file) bool {
+			return member.modifiedAt > marker.ModTime().UnixNano() && !tile.IsCompletionMarker(member.key)
 		})
-		// A copy that preserves times may bring the marker first. It restores the time of a directory when that is finished.
-		isCopying := !hasAllFiles && min(s.lastArrivalAt, s.lastDirectoryChangeAt) > getArrivalTime(marker)
-		switch {
-		case index >= 0:
-			failure = fmt.Errorf("%q is newer than the marker %q", s.files[index].path, path)
-		case isCopying:
-			failure = fmt.Errorf("files have arrived after the marker %q; if their copy has ended, write the marker again", path)
-		default:
+		if index >= 0 {
+			failure = fmt.Errorf("%q is newer than the marker %q", found.files[index].path, path)
+		} else if failure = c.checkCopy(found, path, marker); failure == nil || hasAllFiles {
 			return nil
 		}
 	}
 	return failure
+}
+
+// checkCopy returns an error if a copy that preserves times has brought the marker at path, has gone on, and may not have ended.
+// Some tools restore the time of a directory last. The others leave the time at which its last file has arrived.
+func (c *Config) checkCopy(found *slide, path string, marker fs.FileInfo) error {
+	arrivedAt := getArrivalTime(marker)
+	hasPreservedTime := arrivedAt > marker.ModTime().UnixNano()+maxTimeDifference
+	switch {
+	case found.lastDirectoryChangeAt <= arrivedAt || found.lastArrivalAt <= arrivedAt && !hasPreservedTime:
+	case found.lastDirectoryChangeAt > max(found.lastArrivalAt, arrivedAt)+maxTimeDifference:
+		return fmt.Errorf("a file was removed after the marker %q had arrived, as by an interrupted copy; if the slide is whole, write the marker again", path)
+	case c.Watches && found.lastArrivalAt > arrivedAt && time.Since(time.Unix(0, found.lastArrivalAt)) < maxCopyPause:
+		return fmt.Errorf("files are still arriving after the marker %q", path)
+	}
+	return nil
 }
 
 // checkFinished returns why a slide cannot be uploaded yet, or nil. It sets isWhole in its tiles.
@@ -88,6 +107,11 @@ func (c *Config) checkFinished(found *slide) error {
 		}
 		found.withheldReason = err
 	}
+	if found.layout == layoutDirectory && len(found.children) == 0 && !slices.ContainsFunc(found.listTiles(), func(member *file) bool {
+		return member.key != found.name+found.markerPattern
+	}) {
+		return errors.New("it has no file besides its marker")
+	}
 	findings, err := found.inspectDescriptor()
 	if err != nil {
 		return err
@@ -95,7 +119,7 @@ func (c *Config) checkFinished(found *slide) error {
 		return fmt.Errorf("%w; if the scanner omits that, as it may a blank tile, pass --sparse", findings.absent)
 	}
 	missingFiles := cmp.Or(findings.absent, findings.undescribed)
-	markerError := found.checkMarker(missingFiles == nil)
+	markerError := c.checkMarker(found, missingFiles == nil)
 	switch {
 	case markerError == nil || c.IsRenamed && c.Marker == "":
 		return nil

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"stripeseal/internal/base/tile"
@@ -175,23 +176,34 @@ func TestTemporaryFileIsUnfinished(t *testing.T) {
 func TestMarkerThatACopyBringsFirst(t *testing.T) {
 	config, scannedAt := Config{Directory: t.TempDir(), Watches: true}, time.Unix(1_000_000, 0)
 	// copyFile repeats the copy until the file system's clock has passed after.
-	copyFile := func(name string, after int64) int64 {
-		for path := filepath.Join(config.Directory, name); ; requireNoError(t, os.Remove(path)) {
+	copyFile := func(name string, after time.Time) time.Time {
+		for path := filepath.Join(config.Directory, name); ; {
 			writeFiles(t, config.Directory, map[string]string{name: "1"})
 			requireNoError(t, os.Chtimes(path, scannedAt, scannedAt))
 			info, err := os.Stat(path)
 			requireNoError(t, err)
-			parent, err := os.Stat(filepath.Dir(path))
-			requireNoError(t, err)
-			if parent.ModTime().UnixNano() > after {
-				return getArrivalTime(info)
+			if arrivedAt := time.Unix(0, getArrivalTime(info)); arrivedAt.After(after) {
+				return arrivedAt
 			}
 		}
 	}
-	copyFile("case/1.dcm", copyFile("case/_SUCCESS", 0))
-	requireCompletions(t, config, "")
-	requireNoError(t, os.Chtimes(filepath.Join(config.Directory, "case"), scannedAt, scannedAt))
-	requireCompletions(t, config, "p/case/")
+	synctest.Test(t, func(t *testing.T) { // Its clock starts before that of the file system.
+		requireAfterChange := func(directoryTime time.Time, expected string) {
+			t.Helper()
+			requireNoError(t, os.Chtimes(filepath.Join(config.Directory, "case"), directoryTime, directoryTime))
+			requireCompletions(t, config, expected)
+		}
+		markedAt := copyFile("case/_SUCCESS", scannedAt)
+		requireAfterChange(markedAt, "")
+		arrivedAt := copyFile("case/1.dcm", markedAt)
+		requireAfterChange(arrivedAt, "")
+		requireAfterChange(scannedAt, "p/case/")
+		time.Sleep(time.Until(arrivedAt.Add(maxCopyPause)))
+		requireAfterChange(arrivedAt, "p/case/")
+		// An interrupted copy has removed its temporary file.
+		requireAfterChange(arrivedAt.Add(time.Second), "")
+		requireAfterChange(copyFile("case/_SUCCESS", arrivedAt).Add(time.Second), "")
+	})
 }
 
 func TestDirectoryFollowsItsSubdirectories(t *testing.T) {

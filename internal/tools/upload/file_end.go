@@ -38,9 +38,7 @@ func (f *file) checkEnd(content *io.SectionReader) error {
 	case tile.IsDICOM(f.key):
 		isWhole = isWholeDICOM
 	case path.Base(f.key) == "vips-properties.xml":
-		isWhole = func(content *io.SectionReader) bool {
-			return hasTrailer(content, 0, "</image>") || hasTrailer(content, 0, "</properties>\n")
-		}
+		isWhole = func(content *io.SectionReader) bool { return hasTrailer(content, 0, "</image>") }
 	default:
 		return nil
 	}

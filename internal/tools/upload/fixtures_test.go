@@ -34,12 +34,12 @@ func appendChecksum(content string) string {
 }
 
 // encodeDICOM takes the data elements that follow the file meta information.
-func encodeDICOM(elements string) string {
-	return strings.Repeat("\x00", 128) + "DICM\x02\x00\x10\x00UI\x14\x001.2.840.10008.1.2.1\x00" + elements
+func encodeDICOM(class, elements string) string {
+	return strings.Repeat("\x00", 128) + "DICM\x02\x00\x02\x00UI" + encodeNumbers(uint16(len(class))) + class + "\x02\x00\x10\x00UI\x14\x001.2.840.10008.1.2.1\x00" + elements
 }
 
 var (
-	wholeDICOM = encodeDICOM("\x28\x00\x10\x00US\x02\x00\x01\x00" +
+	wholeDICOM = encodeDICOM(wholeSlideClass, "\x08\x00\x18\x00UI\x04\x001.23\x28\x00\x10\x00US\x02\x00\x01\x00"+
 		"\xe0\x7f\x10\x00OB\x00\x00\xff\xff\xff\xff\xfe\xff\x00\xe0\x06\x00\x00\x00pixels\xfe\xff\xdd\xe0\x00\x00\x00\x00")
 	wholeTIFF = "II*\x00" + encodeNumbers(uint32(8), uint16(2), []uint16{tagTileOffsets, 4}, []uint32{1, 38},
 		[]uint16{tagTileSizes, 4}, []uint32{1, 6, 0}) + "pixels"
@@ -130,12 +130,14 @@ func newDescribedSlides() map[string]map[string]string {
 func newIndexedSlides() map[string]map[string]string {
 	return map[string]map[string]string{
 		"MRXS": {
-			"S.mrxs": wholeJPEG, "S/Index.dat": "i", "S/Data0000.dat": "0", "S/Data0001.dat": "1",
-			"S/Slidedat.ini": "\uFEFF[HIERARCHICAL]\r\nINDEXFILE = Index.dat\r\n[DATAFILE]\r\nFILE_COUNT = 2\r\nFILE_0 = Data0000.dat\r\nFILE_1 = Data0001.dat",
+			"S.mrxs": wholeJPEG, "S/Data0000.dat": "ab", "S/Data0001.dat": "cde",
+			"S/Index.dat": "01.02id0" + encodeNumbers([]uint32{16, 0, 20, 0, 28, 1, 52, 0, 0, 2, 0, 1, 0, 1, 1, 2, 1}),
+			"S/Slidedat.ini": "\uFEFF[GENERAL]\r\nSLIDE_ID = id0\r\n[HIERARCHICAL]\r\nHIER_0_COUNT = 1\r\nINDEXFILE = Index.dat\r\n" +
+				"[DATAFILE]\r\nFILE_COUNT = 2\r\nFILE_0 = Data0000.dat\r\nFILE_1 = Data0001.dat",
 		},
-		"VSI": {"S.vsi": wholeTIFF, "_S_/stack1/frame_t.ets": "e"},
+		"VSI": {"S.vsi": wholeTIFF, "_S_/stack1/frame_t.ets": "SIS\x00" + encodeNumbers([]uint32{64, 2, 1, 0, 0, 0, 0, 44, 0, 1, 0, 0, 68, 0, 2, 0}) + "ab"},
 		"DICOMDIR": {
-			"DICOMDIR": encodeDICOM("\x04\x00\x20\x12SQ\x00\x00\x20\x00\x00\x00" + "\x04\x00\x00\x15CS\x08\x00SE1\\IM1 \x04\x00\x00\x15CS\x08\x00SE1\\IM2 "),
+			"DICOMDIR": encodeDICOM("1.2.840.10008.1.3.10", "\x04\x00\x20\x12SQ\x00\x00\x20\x00\x00\x00"+"\x04\x00\x00\x15CS\x08\x00SE1\\IM1 \x04\x00\x00\x15CS\x08\x00SE1\\IM2 "),
 			"SE1/IM1":  wholeDICOM, "SE1/IM2": wholeDICOM,
 		},
 	}

@@ -76,6 +76,8 @@ type file struct {
 	isWhole endCheck
 	// isOfChild means that it is the descriptor of a slide in its directory, which has it as a file too.
 	isOfChild bool
+	// isSent means that the cluster has acknowledged it.
+	isSent bool
 	// etag is set once the file has been read.
 	etag string
 	// comparison is the latest answer of the cluster.
@@ -104,6 +106,8 @@ type slide struct {
 	// withheldReason, unless nil, is why its files are stored without its markers.
 	withheldReason error
 	failure        atomic.Pointer[error]
+	// isDeleted means that a watch has uploaded some of its files before, and that the cluster lacks them.
+	isDeleted bool
 	// finished is closed when the upload of a watched slide has ended.
 	finished chan struct{}
 }

@@ -26,7 +26,7 @@ func selectFiles(files []*file, isSelected func(*file) bool) []*file {
 func isAbsent(member *file) bool { return member.comparison == tile.ComparisonAbsent }
 
 func isLost(member *file) bool {
-	return member.comparison == tile.ComparisonLost || member.comparison == tile.ComparisonUnknown
+	return member.comparison == tile.ComparisonLost || isUnknown(member)
 }
 
 // uploadGroup sends nothing of a slide if one of its keys has other content, or if it has stored tiles without a file.
@@ -45,11 +45,17 @@ func (u *uploader) uploadGroup(ctx context.Context, slides []*slide) error {
 	for _, directory := range directories {
 		u.checkTileCount(directory)
 	}
+	if err := u.runBatches(ctx, selectFiles(files, func(member *file) bool { return !isAbsent(member) }), u.checkStoredFiles); err != nil {
+		return err
+	}
+	for _, found := range slides {
+		found.checkIdentity()
+	}
 	for _, step := range []struct {
 		isSelected func(*file) bool
 		process    batchFunction
 	}{
-		{func(member *file) bool { return !isAbsent(member) }, u.checkStoredFiles},
+		{isUnknown, u.checkUnknownFiles},
 		{isLost, u.sendFiles},
 		{func(member *file) bool { return isAbsent(member) && !tile.IsDescriptor(member.key) }, u.sendFiles},
 		{func(member *file) bool { return isAbsent(member) && tile.IsDescriptor(member.key) }, u.sendFiles},
@@ -181,6 +187,7 @@ func (u *uploader) sendFiles(ctx context.Context, batch []*file) (err error) {
 	}
 	var copied progress.Summary
 	for _, member := range selectFiles(batch, func(*file) bool { return err == nil }) {
+		member.isSent = true
 		copied.Add(progress.Summary{CopiedCount: 1, CopiedBytes: member.size})
 	}
 	u.AddSummary(copied)
@@ -203,7 +210,7 @@ func buildArchive(batch []*file) ([]byte, error) {
 		} else if isLost(member) {
 			// A retention permits only this form of a repair.
 			header.PAXRecords = map[string]string{tile.IfMatchRecord: member.etag}
-			if member.comparison == tile.ComparisonUnknown {
+			if isUnknown(member) {
 				header.PAXRecords[tile.IfMatchRecord] = fmt.Sprintf("%x", tile.LostMD5)
 			}
 		}

@@ -84,8 +84,12 @@ func (i *inspection) checkIIIF() error {
 			if min(width, height) <= 0 {
 				return fmt.Errorf("its descriptor %q has a tile size or scale factor that is not positive", key)
 			}
-			for top := 0; top < image.Height && i.absent == nil; top += height {
-				for left := 0; left < image.Width && i.absent == nil; left += width {
+			if factor > max(image.Width, image.Height) {
+				continue
+			}
+			// A writer that rounds down has no region of less than a pixel at the edge.
+			for top := 0; top <= max(image.Height-factor, 0) && i.absent == nil; top += height {
+				for left := 0; left <= max(image.Width-factor, 0) && i.absent == nil; left += width {
 					region := fmt.Sprintf("%d,%d,%d,%d", left, top, min(width, image.Width-left), min(height, image.Height-top))
 					if imageCounts[region]--; imageCounts[region] < 0 {
 						i.addAbsent("its descriptor implies the region %q at the scale factor %d, which is missing", region, factor)

@@ -26,6 +26,8 @@ type Config struct {
 	// It is then the only evidence that a slide is finished. If it is empty, _SUCCESS is one kind of evidence.
 	Marker  string
 	Watches bool
+	// HistoryDirectory exists. A watch records in it what it has uploaded from Directory to this destination.
+	HistoryDirectory string
 	// IsRenamed states that a slide gets its name only once it is finished, and IsSparse that blank tiles are omitted.
 	IsRenamed, IsSparse bool
 }
@@ -33,7 +35,8 @@ type Config struct {
 type uploader struct {
 	Config
 	progress.Tracker
-	bucket *s3client.Bucket
+	bucket  *s3client.Bucket
+	history history
 	// requestSlots bounds the batches in progress, and bodySlots the archives and parts that share the link and the memory.
 	requestSlots, bodySlots chan struct{}
 }
@@ -63,7 +66,7 @@ func SendSlides(ctx context.Context, bucket *s3client.Bucket, config Config, obs
 	if isZarrDirectory(path) {
 		root.layout = layoutZarr
 	}
-	u := &uploader{Config: config, Tracker: progress.Tracker{Observer: observer}, bucket: bucket}
+	u := &uploader{Config: config, Tracker: progress.Tracker{Observer: observer}, bucket: bucket, history: history(config.HistoryDirectory)}
 	u.requestSlots, u.bodySlots = make(chan struct{}, requestConcurrency), make(chan struct{}, requestConcurrency)
 	if config.Watches {
 		u.watchDirectory(ctx, root)

@@ -164,7 +164,7 @@ func TestUpload(t *testing.T) {
 	}
 
 	for index, lastTile := range []string{"", wholeJPEG[:8], wholeJPEG} {
-		config, files := Config{Directory: t.TempDir(), Prefix: fmt.Sprintf("watch-%d/", index), Watches: true}, newDeepZoomFiles()
+		config, files := Config{Directory: t.TempDir(), Prefix: fmt.Sprintf("watch-%d/", index), Watches: true, HistoryDirectory: t.TempDir()}, newDeepZoomFiles()
 		files["S_files/1/1_0.jpeg"] = lastTile
 		writeFiles(t, config.Directory, files)
 		watchContext, stopWatch := context.WithCancel(ctx)

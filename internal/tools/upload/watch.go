@@ -21,9 +21,9 @@ type watchedSlide struct {
 	// attempt is nil unless it is being uploaded.
 	attempt  *slide
 	failedAt time.Time
-	// isStored means that an attempt has succeeded, and isWithheld that it has left out the marker.
-	isStored, isWithheld bool
-	isReported           bool
+	// isStored means that an attempt has succeeded, and isWithheld that it has left out the marker. With isDeleted, that is final.
+	isStored, isWithheld, isDeleted bool
+	isReported                      bool
 }
 
 // isUploading takes the result of an attempt that has ended.
@@ -39,7 +39,7 @@ func (w *watchedSlide) isUploading() bool {
 	if w.isStored, w.isWithheld = w.attempt.getError() == nil, w.attempt.withheldReason != nil; !w.isStored {
 		w.failedAt = time.Now()
 	}
-	w.attempt = nil
+	w.isDeleted, w.attempt = w.attempt.isDeleted, nil
 	return false
 }
 
@@ -55,7 +55,7 @@ func (u *uploader) watchDirectory(ctx context.Context, root source) {
 	var groups errgroup.Group
 	defer func() { _ = groups.Wait() }() // Each error is one of a slide.
 	queue := u.newGroupQueue(&groups, func(slides []*slide) error {
-		err := u.uploadGroup(ctx, slides)
+		err := u.uploadWatchedGroup(ctx, slides)
 		if err != nil && ctx.Err() == nil {
 			u.AddNotice("the upload of %q will be repeated: %v", slides[0].name, err)
 		}
@@ -65,6 +65,7 @@ func (u *uploader) watchDirectory(ctx context.Context, root source) {
 		}
 		return nil
 	})
+	var sweptAt time.Time
 	for previous := map[string]*watchedSlide{}; ; {
 		round := &watchRound{groupQueue: queue, previous: previous, current: map[string]*watchedSlide{}}
 		root.visitSlides(round.isSkipped, func(found *slide) bool {
@@ -74,7 +75,10 @@ func (u *uploader) watchDirectory(ctx context.Context, root source) {
 			return ctx.Err() == nil
 		})
 		queue.startGroup()
-		previous = round.current
+		if previous = round.current; ctx.Err() == nil && time.Since(sweptAt) > historySweepPeriod {
+			u.history.removeExpiredRecords(previous)
+			sweptAt = time.Now()
+		}
 		select {
 		case <-ctx.Done():
 			return
@@ -112,7 +116,7 @@ func (r *watchRound) visitSlide(found *slide) (isUploaded bool) {
 			known.skippedUntil = time.Now().Add(rescanInterval)
 		}
 		return !found.isBesideMarkedSlide
-	case known.isStored && (found.withheldReason != nil || len(found.temporaryPaths) > 0) || time.Since(known.failedAt) < rescanInterval:
+	case known.isStored && (known.isDeleted || found.withheldReason != nil || len(found.temporaryPaths) > 0) || time.Since(known.failedAt) < rescanInterval:
 		return false
 	}
 	if err := r.checkFinished(found); err != nil && found.getError() == nil {

@@ -98,6 +98,9 @@ func (i *inspection) checkZarr() error {
 			i.addAbsent("the directory %q is empty", empty)
 		}
 	}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(nodes)), func(node *zarrNode) bool { return node.array != nil }) {
+		i.addAbsent("it has no array")
+	}
 	if root.attributes.Layout != nil || nodes[i.name+"OME/"].isDescribed("OME") {
 		return i.checkSeries(nodes)
 	} else if !root.isDescribed(i.name) {

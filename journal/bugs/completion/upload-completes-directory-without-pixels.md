@@ -11,6 +11,6 @@ For all other directories, a marker is withheld while a slide inside is not uplo
 
 **Rejected.** Making every directory with a file one slide with all below it: a `README` in the scanner's directory would tie all slides together.
 
-**Cost.** A directory that has both files and slides is uploaded in a later wave. The data files of MRXS and VSI are not checked for truncation, for lack of a specification and of samples.
+**Cost.** A directory that has both files and slides is uploaded in a later wave. The checks for truncated data files of MRXS and VSI follow the layouts that OpenSlide and Bio-Formats read. No scanner's file was available to test them.
 
 **Tests.** `TestNoInterruptedCopyIsCompleted`, `TestDirectoryFollowsItsSubdirectories`.
