@@ -1,6 +1,6 @@
 # `upload` replaced a tile that had lost its ETag with any bytes
 
-**Found by** reading; the test reproduced it.
+**Found by** reading. It was not reproduced on a cluster: the tests use fake gateways and stores.
 
 **Cause.** The comparison `unknown` counted as "equal, but unreadable", so another specimen under the same name could fill the holes.
 

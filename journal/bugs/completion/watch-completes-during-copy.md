@@ -18,3 +18,5 @@ of a series never completed: rclone does not restore the time of its root. A qui
 `rclone copy` of fewer files, so no rule can refuse only the former, unless a descriptor names the files.
 
 **Tests.** `TestMarkerHasNoFallback`, `TestTemporaryFileIsUnfinished`, `TestMarkerThatACopyBringsFirst`.
+
+With the final rule, 148 real copies (118 interrupted, by SIGINT or SIGKILL) gave one early completion, of a series by rsync, and all finished copies completed. `TestKnownBugPartialCopyIsAValidSlide` stands for that case.

@@ -1,6 +1,6 @@
 # `upload --watch` uploaded an erased slide again
 
-**Found by** reading; the test reproduced it.
+**Found by** a review (by a model), and reproduced with the previous release.
 
 **How it showed.** After a purge, a restart of the watch sent the slide again from the scanner's directory.
 
