@@ -269,9 +269,16 @@ func testDeleteWaitsForItsRelease(p *sitePair) {
 	requireNoError(p.t, p.main.store.ReleaseLegalHolds(p.t.Context(), p.bucket, hold))
 	p.deleteTiles("a/1")
 	deletedAt := time.Now()
-	if backup := p.waitForBackup("the delete is denied", func(backup status.Backup) bool {
-		return backup.FailedTileCount > 0 || backup.CompleteUntil.After(deletedAt)
-	}); backup.CompleteUntil.After(deletedAt) {
+	// Later tiles arrive, until the source's feed has been complete past the delete for two rounds.
+	p.waitForBackup("the feed passes the delete", func(status.Backup) bool {
+		page, err := readFeedEnd(p.t.Context(), p.main.store, Location{Bucket: p.bucket})
+		return err == nil && page.CompleteUntil.After(deletedAt)
+	})
+	for _, key := range formatKeys("later/%d", 3) {
+		p.putTiles(p.main, "first", key)
+		p.waitForBackup("a later tile arrives", func(status.Backup) bool { return p.listVersions(p.backup, "")[key] != "" })
+	}
+	if backup := p.getBackup(); backup.CompleteUntil.After(deletedAt) {
 		p.t.Fatalf("the status is %+v, expected it incomplete since %v", backup, deletedAt)
 	}
 	p.intercept.Store(nil)
