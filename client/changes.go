@@ -146,10 +146,7 @@ func (c *Client) ReadChanges(ctx context.Context, bucket string, options ChangeO
 		if options.Cursor == "" && cursor.Position == nil {
 			startCursor = (&changeCursor{Position: &response.Next, Listing: cursor.Listing}).encode()
 		}
-		if err == nil && request.IsSmallPage && (request.IsPositionOnly || response.HasMore) {
-			cursor.Position, response.HasMore = &response.Next, true
-			return newChangePage(response.Changes, startCursor, &cursor, &response), nil
-		} else if err == nil && request.IsPositionOnly {
+		if err == nil && request.IsPositionOnly {
 			request.Filter.Scope, response.HasMore = response.Scope, true
 			response.Changes, cursor.Listing, err = c.listSlides(ctx, request.Filter, *cursor.Listing)
 		}
@@ -162,7 +159,8 @@ func (c *Client) ReadChanges(ctx context.Context, bucket string, options ChangeO
 			return newChangePage(changes, startCursor, &cursor, &response), nil
 		}
 		// The last page of the present slides continues with the log, which alone tells whether the feed has more.
-		if hasEndedListing := request.IsPositionOnly && cursor.Listing == nil; !hasEndedListing && (len(changes) > 0 || getRemainingWait() <= 0) {
+		hasEndedListing, isFull := request.IsPositionOnly && cursor.Listing == nil, request.IsSmallPage && response.HasMore
+		if !hasEndedListing && (len(changes) > 0 || isFull || getRemainingWait() <= 0) {
 			return newChangePage(changes, startCursor, &cursor, &response), nil
 		}
 	}

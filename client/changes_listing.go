@@ -25,7 +25,9 @@ type slideListing struct {
 
 // listSlides returns one page of the present slides, and the position of the next or nil.
 func (c *Client) listSlides(ctx context.Context, filter protocol.ChangeFilter, at slideListing) (protocol.Changes, *slideListing, error) {
-	if at.NestedFrom != "" {
+	if at.NestedFrom != "" && protocol.HasSmallPage(ctx) {
+		return nil, &at, nil
+	} else if at.NestedFrom != "" {
 		request := protocol.DescribeSlidesRequest{Filter: filter, Slides: []string{at.From}, NestedFrom: at.NestedFrom}
 		response, err := c.describeSlides(ctx, request)
 		if at.NestedFrom = response.NestedFrom; at.NestedFrom == "" {
@@ -50,12 +52,16 @@ func (c *Client) listSlides(ctx context.Context, filter protocol.ChangeFilter, a
 func (c *Client) listLocalities(
 	ctx context.Context, filter *protocol.ChangeFilter, from string,
 ) (localities []string, next *slideListing, err error) {
+	pageSize := slidePageSize
+	if protocol.HasSmallPage(ctx) {
+		pageSize = protocol.SmallPageSlideCount
+	}
 	keys, prefixes := filter.Expand()
 	for _, name := range slices.Concat(keys, prefixes) {
 		localities = append(localities, tile.GetLocalityPrefix(name))
 	}
 	for index := 0; index < len(prefixes) && next == nil; index++ {
-		request := protocol.CatalogRequest{Bucket: filter.Bucket, Prefix: prefixes[index], From: from, Limit: slidePageSize}
+		request := protocol.CatalogRequest{Bucket: filter.Bucket, Prefix: prefixes[index], From: from, Limit: pageSize}
 		request.Limit = max(request.Limit-len(localities), 1)
 		page, err := c.readCatalog(ctx, request)
 		if err != nil {

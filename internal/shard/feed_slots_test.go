@@ -53,6 +53,7 @@ func TestSmallPagesOmitNoChange(t *testing.T) {
 	const slideCount = 100
 	runModel(t, simcluster.Options{}, func(m *model) {
 		start, _ := m.createFeedBacklog(slideCount)
+		m.put(m.newTile("0-parent/1/tile", 10), m.newTile("0-parent/1/_SUCCESS", 0), m.newTile("0-parent/2/_SUCCESS", 0))
 		for _, cursor := range []string{start, ""} {
 			expected, _, err := m.readFeed(cursor, false)
 			actual, _, smallErr := m.readFeed(cursor, true)
@@ -66,7 +67,7 @@ func TestSmallPagesOmitNoChange(t *testing.T) {
 // The test holds the slots, since a scan takes no simulated time.
 func TestBusyFeedRefusesOnlyTheReadersThatCatchUp(t *testing.T) {
 	runModel(t, simcluster.Options{}, func(m *model) {
-		start, end := m.createFeedBacklog(100)
+		start, end := m.createFeedBacklog(400)
 		for _, machine := range m.Machines {
 			slots := machine.Node.Shards.GetFeedSlots()
 			slots.LongScans.Acquire(context.Background(), 1, 0)
@@ -77,6 +78,10 @@ func TestBusyFeedRefusesOnlyTheReadersThatCatchUp(t *testing.T) {
 			if _, _, err := m.readFeed(cursor, false); !errors.Is(err, client.ErrOverloaded) {
 				m.Fatalf("the read from cursor %q has error %v, expected ErrOverloaded", cursor, err)
 			}
+		}
+		options := client.ChangeOptions{Prefix: "last/", IsPresentOnly: true}
+		if page, err := m.client.ReadChanges(protocol.WithSmallPage(context.Background()), simcluster.Bucket, options); err != nil || len(page.Changes) != 1 || page.HasMore {
+			m.Fatalf("the query of one slide has the page %+v and error %v, expected only that slide", page, err)
 		}
 		if slides, _, err := m.readFeed(end, false); err != nil || !slices.Equal(slides, []string{"last/"}) {
 			m.Fatalf("the read near the end has the slides %q and error %v, expected the last one", slides, err)

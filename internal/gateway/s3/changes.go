@@ -20,7 +20,8 @@ const (
 	maxChangeWait = 50 * time.Second
 	// changePageMemory covers a page that is not small: received, decoded and formatted.
 	changePageMemory = 32 << 20
-	// maxChangePageCount such pages are fetched at a time, so that a busy feed leaves work memory for listings.
+	// maxChangePageCount such pages of the log, and as many of present slides, are fetched at a time, so that a busy
+	// feed leaves work memory for listings.
 	maxChangePageCount = 4
 )
 
@@ -65,7 +66,7 @@ func (r *request) readChanges() error {
 // extendChangePage appends the next page to a small one. If that is refused, a small page that has advanced the cursor
 // is the result, so that an overload wastes no scan.
 func (r *request) extendChangePage(small client.ChangePage, options client.ChangeOptions) (client.ChangePage, error) {
-	hasAdvanced := options.Cursor != "" && small.Cursor != options.Cursor
+	hasAdvanced := small.Cursor != options.Cursor
 	options.Cursor, options.Wait = small.Cursor, 0
 	page, err := r.readLargeChangePage(options)
 	if hasAdvanced && (errors.Is(err, errTooManyFeedReaders) || errors.Is(err, client.ErrOverloaded)) {
@@ -77,10 +78,14 @@ func (r *request) extendChangePage(small client.ChangePage, options client.Chang
 
 // readLargeChangePage reserves work memory for its result.
 func (r *request) readLargeChangePage(options client.ChangeOptions) (none client.ChangePage, _ error) {
-	if !r.server.changePages.Acquire(r.connection.ctx, 1, reserveTimeout) {
+	slots := r.server.changePages
+	if options.IsPresentOnly {
+		slots = r.server.presentPages // Those do not wait for the leader of the log to scan it.
+	}
+	if !slots.Acquire(r.connection.ctx, 1, reserveTimeout) {
 		return none, errTooManyFeedReaders
 	}
-	defer r.server.changePages.Release(1)
+	defer slots.Release(1)
 	if err := r.connection.reserveWorkMemory(changePageMemory, reserveTimeout); err != nil {
 		return none, err
 	}

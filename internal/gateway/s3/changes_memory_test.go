@@ -19,6 +19,8 @@ func (s *backlogStore) ReadChanges(ctx context.Context, _ string, options client
 	switch {
 	case options.Cursor == "end":
 		return client.ChangePage{}, nil
+	case options.IsPresentOnly && !protocol.HasSmallPage(ctx):
+		return client.ChangePage{Changes: []client.Change{{Slide: "nested/"}}}, nil
 	case protocol.HasSmallPage(ctx) && options.Cursor == "middle":
 		return client.ChangePage{Cursor: "middle", HasMore: true}, nil
 	case protocol.HasSmallPage(ctx):
@@ -49,6 +51,8 @@ func TestFewLargeFeedPagesAreFetchedAtATime(t *testing.T) {
 	gateway.checkRequest("503 SlowDown", adminKey, "GET", "/tiles?changes&cursor=middle", "")
 	gateway.checkRequest("200", adminKey, "GET", "/tiles?changes&cursor=end", "")
 	gateway.checkRequest("200", adminKey, "GET", "/tiles?list-type=2&max-keys=1", "")
+	present := gateway.checkRequest("200", adminKey, "GET", "/tiles?changes&present", "")
+	checkEqual(t, "whether the present slides are whole", strings.Contains(present.body, `"nested/"`), true)
 	store.openGate()
 	for range maxChangePageCount {
 		body := (<-responses).body

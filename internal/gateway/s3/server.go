@@ -118,18 +118,18 @@ type Config struct {
 
 // Server is an S3 gateway.
 type Server struct {
-	config         Config
-	store          Store
-	http           *fasthttp.Server
-	extraHandler   fasthttp.RequestHandler
-	memory         resourcePool
-	workMemory     resourcePool
-	changePages    *sched.Semaphore
-	connections    resourcePool
-	admissionQueue admissionQueue
-	puts, reads    admission.Limiter
-	backlog        admission.Backlog
-	credentials    credentialSource
+	config                    Config
+	store                     Store
+	http                      *fasthttp.Server
+	extraHandler              fasthttp.RequestHandler
+	memory                    resourcePool
+	workMemory                resourcePool
+	changePages, presentPages *sched.Semaphore
+	connections               resourcePool
+	admissionQueue            admissionQueue
+	puts, reads               admission.Limiter
+	backlog                   admission.Backlog
+	credentials               credentialSource
 	// corsCache maps a bucket name to its *corsConfiguration.
 	corsCache sync.Map
 	// openConnections has each *connection as a key, until its last request has been recorded.
@@ -166,6 +166,7 @@ func NewServer(config Config) *Server {
 	}
 	server := &Server{
 		config:       config,
+		presentPages: sched.NewSemaphore(sched.Real{}, maxChangePageCount),
 		changePages:  sched.NewSemaphore(sched.Real{}, maxChangePageCount),
 		credentials:  credentialSource{isCurrent: config.HasCurrentCredentials},
 		extraHandler: fasthttpadaptor.NewFastHTTPHandler(config.ExtraHandler),

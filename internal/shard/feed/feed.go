@@ -30,7 +30,7 @@ type Feed struct {
 
 // Start starts the publisher.
 func Start(term *leadership.Term, limits LogLimits, slots ReadSlots) *Feed {
-	scheduler, slides := term.Scheduler, Slides{term: term, slot: slots.Descriptions}
+	scheduler, slides := term.Scheduler, Slides{term: term, slots: slots}
 	f := &Feed{
 		Slides:   slides,
 		Spanning: &SpanningSlides{slides: slides, readings: map[tile.RoutingKey]partsReading{}},

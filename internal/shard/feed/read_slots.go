@@ -38,6 +38,14 @@ func (s ReadSlots) selectScanSlot(size uint64) *sched.Semaphore {
 	return s.LongScans
 }
 
+// selectDescriptionSlot counts the query of a few slides as a short scan.
+func (s ReadSlots) selectDescriptionSlot(request *protocol.DescribeSlidesRequest) *sched.Semaphore {
+	if len(request.Slides) <= protocol.SmallPageSlideCount && request.NestedFrom == "" {
+		return s.ShortScans
+	}
+	return s.Descriptions
+}
+
 // runInSlot calls read while it holds slot. read must not call another node.
 func runInSlot(term *leadership.Term, slot *sched.Semaphore, read func() error) error {
 	if !slot.Acquire(context.Background(), 1, slotTimeout) {

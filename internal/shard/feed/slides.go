@@ -4,7 +4,6 @@ import (
 	"errors"
 	"strings"
 
-	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
@@ -16,9 +15,8 @@ import (
 
 // Slides reads the state of slides. A slide has a part in each shard that overlaps its keys.
 type Slides struct {
-	term *leadership.Term
-	// slot is ReadSlots.Descriptions.
-	slot *sched.Semaphore
+	term  *leadership.Term
+	slots ReadSlots
 }
 
 // PartRequest is that of rpc.MethodDescribeSlidePart. The keys from Start to End are within the slide and the shard.
@@ -171,7 +169,7 @@ func (s Slides) Describe(request *protocol.DescribeSlidesRequest) (response prot
 			return err
 		}
 		var spanning []string
-		err := runInSlot(s.term, s.slot, func() (err error) {
+		err := runInSlot(s.term, s.slots.selectDescriptionSlot(request), func() (err error) {
 			spanning, err = s.describeLocalSlides(&response, request)
 			return err
 		})

@@ -2,8 +2,12 @@ package protocol
 
 import "context"
 
-// SmallPageSize bounds the Change.GetSize of a small page of the change feed.
-const SmallPageSize = 16 << 10
+// A small page of the change feed has up to SmallPageSlideCount present slides, and changes of the log up to a
+// Change.GetSize of SmallPageSize.
+const (
+	SmallPageSize       = 16 << 10
+	SmallPageSlideCount = 16
+)
 
 type smallPageKey struct{}
 
