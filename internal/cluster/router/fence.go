@@ -46,6 +46,8 @@ type CallerTiming struct {
 	ClientHash uint8
 	// ConnectionIdleTime is the time from the last response on the connection to StartedAt, or 0 without one.
 	ConnectionIdleTime time.Duration
+	// FallbackID is the ID that an SDK has sent, if Digest replaces it. Version 3.0 knows only that.
+	FallbackID protocol.InvocationID
 	// The remaining fields are as in protocol.Call.
 	InvocationID protocol.InvocationID
 	Digest       protocol.RequestDigest

@@ -30,6 +30,11 @@ func (w *writeState) setTrailer(node *clustermap.Node, fence fenceSample, waitin
 	if w.options.Caller != nil {
 		known := w.options.Caller.GetTiming()
 		trailer.Call = protocol.Call{InvocationID: w.options.GetInvocationID(), Digest: w.options.GetDigest(), IsRetry: known.IsRetry, ConnectionID: known.ConnectionID}
+		// Each release then finds the attempts that the other has logged.
+		if known.FallbackID.IsSet() && trailer.Call.Digest.IsSet() && trailer.HasLevel3 && !w.router.maps.GetMap().HasLevel(clustermap.Level4) {
+			trailer.Call.InvocationID = known.FallbackID.DeriveStepID(w.options.Step)
+			trailer.Call.Digest = protocol.RequestDigest{Hash: trailer.Call.InvocationID.GetShortID()}
+		}
 		trailer.Signature = protocol.Signature{SignedAt: known.SignedAt, Age: known.SignatureAge, IsUnique: known.IsSignatureUnique}
 		trailer.Signature.MayHaveWaited = known.StartedAt-known.Deadline > protocol.MaxReadDelay
 		trailer.Timing.IsLate = waitingAt <= fence.receivedAt

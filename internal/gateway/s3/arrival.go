@@ -26,6 +26,7 @@ type arrival struct {
 	// isSignatureUnique is protocol.Signature.IsUnique.
 	isSignatureUnique bool
 	invocationID      protocol.InvocationID
+	fallbackID        protocol.InvocationID
 	digest            protocol.RequestDigest
 	isRetry           bool
 	// connectionIdleTime is router.CallerTiming.ConnectionIdleTime.
@@ -122,7 +123,7 @@ func (c *callerStream) GetTiming() router.CallerTiming {
 	return router.CallerTiming{
 		StartedAt: c.arrival.readAt, Deadline: c.arrival.earliest + minCallerTimeout,
 		SignatureAge: c.arrival.signatureAge, SignedAt: c.arrival.signedAt, SignatureHash: c.arrival.signatureHash, IsSignatureUnique: c.arrival.isSignatureUnique,
-		ConnectionID: c.socket.connectionID, InvocationID: c.arrival.invocationID, Digest: c.arrival.digest, IsRetry: c.arrival.isRetry,
+		ConnectionID: c.socket.connectionID, InvocationID: c.arrival.invocationID, FallbackID: c.arrival.fallbackID, Digest: c.arrival.digest, IsRetry: c.arrival.isRetry,
 		ClientHash: c.socket.clientHash, ConnectionIdleTime: c.arrival.connectionIdleTime,
 	}
 }

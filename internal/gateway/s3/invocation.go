@@ -50,7 +50,8 @@ func (r *request) identifyWrite() error {
 		return nil
 	}
 	retryDelay := profile.retryDelay
-	if isProxied {
+	// These clients keep their connections open, so only a proxy asks for a close.
+	if isProxied || r.exchange.Request.ConnectionClose() {
 		retryDelay = profile.proxiedRetryDelay
 	}
 	if profile.maxAttemptCount > 0 {
@@ -59,6 +60,8 @@ func (r *request) identifyWrite() error {
 			current.isSignatureUnique, current.signatureHash = current.signedAt != 0, current.signatureHash^uint32(xxh3.HashString(sdkID))
 		}
 		sdkID, current.isRetry = profile.product, false
+	} else {
+		current.fallbackID = r.deriveInvocationID(sdkID)
 	}
 	response := r.server.responses.add(&loggedResponse{socket: &r.connection.socket, retryDelay: retryDelay, needsFailure: profile.needsFailure})
 	r.connection.lastResponse.Store(response)

@@ -3,6 +3,7 @@ package s3
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/wire"
@@ -10,7 +11,7 @@ import (
 )
 
 // The response file tells the next process which responses of a stopped one were delivered. It is a version byte, the
-// range of the numbers, and those in doubt. Without it, all responses of earlier processes are in doubt.
+// range of the numbers, and those in doubt. Without it, the responses of earlier processes are unknown.
 const (
 	responseFileName    = "s3-responses"
 	responseFileVersion = 1
@@ -23,9 +24,14 @@ type stoppedResponses struct {
 	doubtedNumbers []uint32
 }
 
-func (s *stoppedResponses) isDelivered(number uint32) bool {
-	_, isDoubted := slices.BinarySearch(s.doubtedNumbers, number)
-	return number-s.firstNumber < s.numberCount && !isDoubted
+func (s *stoppedResponses) getSettledAge(number uint32) time.Duration {
+	if number-s.firstNumber >= s.numberCount {
+		return unknownAge
+	}
+	if _, isDoubted := slices.BinarySearch(s.doubtedNumbers, number); isDoubted {
+		return 0
+	}
+	return deliveredAge
 }
 
 // SaveResponses follows Shutdown.

@@ -20,6 +20,7 @@ const (
 	maxDeliveryWait, deliveryPollInterval = 200 * time.Millisecond, time.Millisecond
 	// deliveredAge is the result of GetSettledAge for a response that has reached its caller.
 	deliveredAge = 24 * time.Hour
+	unknownAge   = -1
 )
 
 // responseLog has the responses to the writes with a protocol.RequestDigest that may not have reached their callers. A further
@@ -137,7 +138,7 @@ func (r *loggedResponse) isSent() bool {
 }
 
 // GetSettledAge returns for how long the caller of the response with number is known not to have waited for it.
-// It is 0 if the caller may still send a retry, or if a crashed process of this node has sent the response.
+// It is 0 if the caller may still send a retry, and unknownAge if a crashed process of this node has sent the response.
 func (s *Server) GetSettledAge(number uint32) time.Duration {
 	for deadline := time.Now().Add(maxDeliveryWait); ; time.Sleep(deliveryPollInterval) {
 		if age, isInFlight := s.responses.getSettledAge(number); !isInFlight || time.Now().After(deadline) {
@@ -152,8 +153,8 @@ func (l *responseLog) getSettledAge(number uint32) (age time.Duration, isInFligh
 	defer l.mutex.Unlock()
 	response, now := l.unconfirmed[number], sched.Real{}.Now()
 	switch {
-	case number-l.firstNumber >= l.numberCount && !l.stopped.isDelivered(number):
-		return 0, false
+	case number-l.firstNumber >= l.numberCount:
+		return l.stopped.getSettledAge(number), false
 	case response == nil, response.socket == nil && now > response.expiresAt:
 		return deliveredAge, false
 	case response.socket == nil:

@@ -17,7 +17,7 @@ func TestQueriedResponseStaysInDoubtForTheNextLeader(t *testing.T) {
 		age, _ := log.getSettledAge(response.number)
 		checkEqual(t, "the response counts as delivered", age == deliveredAge, !isQueried)
 		age, _ = log.getSettledAge(response.number - 1)
-		checkEqual(t, "the age of a response of an earlier process", age, 0)
+		checkEqual(t, "the age of a response of an earlier process", age, unknownAge)
 	}
 }
 
@@ -27,7 +27,7 @@ func TestDeliveredResponsesAreKnownAfterAnOrderlyRestart(t *testing.T) {
 	stopped.removeResponse(delivered)
 	stopped.endResponse(doubted, time.Hour)
 	restarted.decode(stopped.encode())
-	for number, expected := range map[uint32]time.Duration{delivered.number: deliveredAge, doubted.number: 0, doubted.number + 1: 0} {
+	for number, expected := range map[uint32]time.Duration{delivered.number: deliveredAge, doubted.number: 0, doubted.number + 1: unknownAge} {
 		age, _ := restarted.getSettledAge(number)
 		checkEqual(t, "settled age", age, expected)
 	}

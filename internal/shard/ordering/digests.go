@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,8 @@ import (
 // different answers, the request gets errPossibleCopy, until there is evidence of a second call:
 //
 //   - It is numbered as a first attempt, and has another signature. libcurl resends the same bytes if a connection fails.
-//   - The gateway of the applied write knows that its caller has stopped waiting for the response.
+//   - The gateway of the applied write knows that its caller has stopped waiting for the response. Without that gateway, a
+//     later request of the same connection in the history shows it.
 //   - All attempts that the caller had left have been refused. A second call has one more, so it succeeds with its last.
 //
 // See journal/bugs/write-ordering/retry-without-an-id.md.
@@ -41,41 +43,72 @@ func (o *Orderer) checkDigest(write *Write, hasFailed bool) error {
 	if err != nil {
 		return err
 	}
-	readAt, copies := o.term.Now(), o.history.FindCopiesByContent(origin, write.Keys, write.hashFixedContent())
-	if copies == nil && write.Call.IsRetry && o.history.MayHaveForgotten(origin.InvocationID, now.Timestamp) {
+	if write.Call.IsRetry && o.history.MayHaveForgotten(origin.InvocationID, now.Timestamp) {
 		return errPossibleCopy
 	}
-	getLocalTime := func(modifiedAt int64) time.Duration { return readAt - now.Timestamp.Sub(time.UnixMilli(modifiedAt)) }
-	settledTimes := map[protocol.ResponseID]time.Duration{}
-	for index, found := range copies {
-		if !found.IsFound || found.Outcome != protocol.OutcomeOK || !found.MayHaveContent(write.hashFixedContent()) || !hasFailed && isRepeatable(write, index, found) {
+	search := retrySearch{Orderer: o, write: write, readAt: o.term.Now(), now: now.Timestamp, settledTimes: map[protocol.ResponseID]time.Duration{}}
+	var lastRequests []appliedRequest
+	var isPossibleRetry bool
+	for index, key := range write.Keys {
+		applied := o.history.FindDigestWrites(digest.Hash, key, write.hashFixedContent())
+		if len(applied) == 0 {
 			continue
 		}
-		if write.Call.IsRetry {
-			return errPossibleCopy
+		// Each applied call starts a new count, since it may have used up the attempts that an earlier one had left.
+		last := appliedRequest{applied[0].InvocationID, key}
+		lastRequests = append(lastRequests, last)
+		if !isPossibleRetry && (hasFailed || !isRepeatable(write, index, applied[0].Copy)) {
+			isPossibleRetry = search.mayRetry(applied, o.digestRefusals.getCount(last))
 		}
-		isNumbered := digest.MaxAttemptCount == 0
-		if isNumbered && found.CallHash != write.GetIdentity().CallHash || readAt-getLocalTime(found.ModifiedAt) > protocol.MaxUnmarkedRetryDelay {
-			continue
-		}
-		applied := appliedRequest{found.InvocationID, write.Keys[index]}
-		refusalCount, response := o.digestRefusals.getCount(applied), found.InvocationID.GetResponseID()
-		if !isNumbered && refusalCount >= digest.MaxAttemptCount-1 {
-			continue
+	}
+	if !isPossibleRetry {
+		return nil
+	}
+	o.digestRefusals.add(lastRequests, search.readAt)
+	return errPossibleCopy
+}
+
+// retrySearch is the state of checkDigest. The local time readAt is the cluster time now.
+type retrySearch struct {
+	*Orderer
+	write  *Write
+	readAt time.Duration
+	now    time.Time
+	// settledTimes has the results of querySettledTime.
+	settledTimes map[protocol.ResponseID]time.Duration
+}
+
+// mayRetry reports whether the write may be the retry of one of applied, of whose retries refusalCount have been refused.
+func (s *retrySearch) mayRetry(applied []writehistory.DigestWrite, refusalCount int) bool {
+	maxAttemptCount := s.write.Call.Digest.MaxAttemptCount
+	if s.write.Call.IsRetry || maxAttemptCount > 0 && refusalCount >= maxAttemptCount-1 {
+		return s.write.Call.IsRetry
+	}
+	return slices.ContainsFunc(applied, func(found writehistory.DigestWrite) bool {
+		if maxAttemptCount == 0 && found.CallHash != s.write.GetIdentity().CallHash || s.now.Sub(time.UnixMilli(found.ModifiedAt)) > protocol.MaxUnmarkedRetryDelay {
+			return false
 		}
 		// After a refusal, the caller's further attempts are late for that reason.
-		if isNumbered || refusalCount == 0 {
-			if _, isKnown := settledTimes[response]; !isKnown {
-				settledTimes[response] = o.querySettledTime(response)
-			}
-			if settledTimes[response] < getLocalTime(found.ReplacedAt) {
-				continue
-			}
-		}
-		o.digestRefusals.add(listAppliedRequests(copies, write.Keys), readAt)
-		return errPossibleCopy
+		return maxAttemptCount > 0 && refusalCount > 0 || !s.isSettled(found)
+	})
+}
+
+// isSettled reports whether the caller of found had stopped waiting when its key changed.
+func (s *retrySearch) isSettled(found writehistory.DigestWrite) bool {
+	response := found.InvocationID.GetResponseID()
+	if s.deliveredResponses.getCount(response) > 0 {
+		return true
 	}
-	return nil
+	settledAt, isQueried := s.settledTimes[response]
+	if !isQueried {
+		settledAt = s.querySettledTime(response)
+		s.settledTimes[response] = settledAt
+	}
+	if settledAt == unknownTime && found.HasNextRequest || settledAt < s.readAt-s.now.Sub(time.UnixMilli(found.ModifiedAt)) {
+		s.deliveredResponses.add([]protocol.ResponseID{response}, s.readAt)
+		return true
+	}
+	return settledAt < s.readAt-s.now.Sub(time.UnixMilli(found.ReplacedAt))
 }
 
 // isRepeatable reports whether the mutation at index gives its key the state that found has given it, and undoes nothing.
@@ -86,19 +119,26 @@ func isRepeatable(write *Write, index int, found writehistory.Copy) bool {
 	return !found.IsReplaced && !completesSlide && mutation.Condition == protocol.ConditionNone && found.MayHaveContent(writehistory.HashContent(write.Mutations))
 }
 
-// querySettledTime returns a local time after which the caller of response has sent no retry, or else sched.Forever.
+// unknownTime is the settled time of a response whose gateway does not answer, or has crashed.
+const unknownTime = sched.Forever - 1
+
+// querySettledTime returns a local time after which the caller of response has sent no retry, or sched.Forever, or unknownTime.
 func (o *Orderer) querySettledTime(response protocol.ResponseID) time.Duration {
-	var age time.Duration
-	if gateway := o.term.Maps.GetMap().GetNode(clustermap.NodeID(response.Node)); gateway != nil {
-		request := [][]byte{wire.AppendUvarint(nil, response.Number)}
-		if body, err := o.term.Transport.Call(context.Background(), gateway.Address, rpc.MethodQueryResponse, historyTimeout, request...); err == nil {
-			age = time.Duration(wire.NewReader(body).Uvarint())
-		}
+	gateway := o.term.Maps.GetMap().GetNode(clustermap.NodeID(response.Node))
+	if gateway == nil {
+		return unknownTime
 	}
-	if age <= 0 {
+	peers, sentAt := &o.node.unresponsivePeers, o.term.Now()
+	body, err := o.term.Transport.Call(context.Background(), gateway.Address, rpc.MethodQueryResponse, peers.getTimeout(gateway.Address, sentAt), wire.AppendUvarint(nil, response.Number))
+	peers.recordQuery(gateway.Address, err, sentAt, o.term.Now())
+	switch age := time.Duration(wire.NewReader(body).Uvarint()); {
+	case err != nil || age < 0:
+		return unknownTime
+	case age == 0:
 		return sched.Forever
+	default:
+		return o.term.Now() - age
 	}
-	return o.term.Now() - age
 }
 
 // appliedRequest is one key of a write with a digest.
@@ -107,36 +147,26 @@ type appliedRequest struct {
 	key      tile.RoutingKey
 }
 
-func listAppliedRequests(copies []writehistory.Copy, keys []tile.RoutingKey) (requests []appliedRequest) {
-	for index, found := range copies {
-		if found.IsFound {
-			requests = append(requests, appliedRequest{found.InvocationID, keys[index]})
-		}
-	}
-	return requests
-}
-
-// digestRefusals counts the possible retries of each applied request that a term has refused.
-type digestRefusals struct {
-	mutex sync.Mutex
-	// previous is dropped protocol.MaxUnmarkedRetryDelay after rotatedAt.
-	current, previous map[appliedRequest]int
+// recentCounts remembers a count for at least protocol.MaxUnmarkedRetryDelay.
+type recentCounts[Key comparable] struct {
+	mutex             sync.Mutex
+	current, previous map[Key]int
 	rotatedAt         time.Duration
 }
 
-func (d *digestRefusals) getCount(request appliedRequest) int {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.current[request] + d.previous[request]
+func (c *recentCounts[Key]) getCount(key Key) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.current[key] + c.previous[key]
 }
 
-func (d *digestRefusals) add(requests []appliedRequest, now time.Duration) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.current == nil || now-d.rotatedAt > protocol.MaxUnmarkedRetryDelay {
-		d.current, d.previous, d.rotatedAt = map[appliedRequest]int{}, d.current, now
+func (c *recentCounts[Key]) add(keys []Key, now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current == nil || now-c.rotatedAt > protocol.MaxUnmarkedRetryDelay {
+		c.current, c.previous, c.rotatedAt = map[Key]int{}, c.current, now
 	}
-	for _, request := range requests {
-		d.current[request]++
+	for _, key := range keys {
+		c.current[key]++
 	}
 }

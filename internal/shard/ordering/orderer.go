@@ -42,8 +42,9 @@ type Orderer struct {
 	history *writehistory.History
 	catalog *catalog.Registry
 	running sequencer.RunningWrites
-	// digestRefusals is for checkDigest.
-	digestRefusals digestRefusals
+	// digestRefusals counts the refused retries of each applied request. deliveredResponses saves queries. See checkDigest.
+	digestRefusals     recentCounts[appliedRequest]
+	deliveredResponses recentCounts[protocol.ResponseID]
 }
 
 // NewOrderer returns the Orderer of a term that has started.

@@ -38,6 +38,9 @@ func NewPrecondition(request *protocol.WriteRequest, current *Sequencer) *WriteP
 		ID: request.ID, Fence: request.Fence, Bucket: request.Bucket, WriteTrailer: request.WriteTrailer,
 		ReceivedAt: current.Scheduler.Now(), arrivalSequence: current.GetFence().Index,
 	}
+	if arrived.Call.Digest.IsSet() {
+		arrived.Call.InvocationID = protocol.InvocationID{}
+	}
 	if request.Fence.Term != current.Term && request.Timing != (protocol.Timing{}) {
 		arrived.Timing.StartedAt, arrived.Signature.SignedAfter = arrived.ReceivedAt, 0 // They were on another leader's clock.
 	}

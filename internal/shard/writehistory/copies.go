@@ -80,15 +80,21 @@ func (h *History) findCopy(routingKey tile.RoutingKey, callID uint64, id protoco
 			if key == nil || key.keyHash != keyHash || id.IsSet() && !id.Matches(write.InvocationID) {
 				continue
 			}
-			isReplaced, replacedAt := h.findReplacement(routingKey, write)
-			return Copy{
-				IsFound: true, HasInvocationID: id.IsSet(), Outcome: key.outcome, ModifiedAt: write.ModifiedAt,
-				InvocationID: write.InvocationID, CallHash: write.CallHash, SignedAt: write.SignedAt, contentHash: write.ContentHash,
-				IsReplaced: isReplaced, ReplacedAt: replacedAt,
-			}
+			found := h.describeCopy(routingKey, write, key.outcome)
+			found.HasInvocationID = id.IsSet()
+			return found
 		}
 	}
 	return Copy{}
+}
+
+// describeCopy requires the mutex.
+func (h *History) describeCopy(key tile.RoutingKey, write *Write, outcome protocol.Outcome) Copy {
+	isReplaced, replacedAt := h.findReplacement(key, write)
+	return Copy{
+		IsFound: true, Outcome: outcome, ModifiedAt: write.ModifiedAt, IsReplaced: isReplaced, ReplacedAt: replacedAt,
+		InvocationID: write.InvocationID, CallHash: write.CallHash, SignedAt: write.SignedAt, contentHash: write.ContentHash,
+	}
 }
 
 // findReplacement reports whether key may have changed after replaced. It returns the ModifiedAt of the first such change,
@@ -96,11 +102,15 @@ func (h *History) findCopy(routingKey tile.RoutingKey, callID uint64, id protoco
 func (h *History) findReplacement(key tile.RoutingKey, replaced *Write) (isReplaced bool, modifiedAt int64) {
 	keyHash := hashKey(key)
 	var first *Write
+	visitedCount := 0
 	for _, log := range [...]Log{PutLog, TombstoneLog} {
 		for _, searched := range h.listDetailed(log) {
 			index := searched.getIndex()
 			for _, hash := range [...]uint64{keyHash, NewSlideResult(key).keyHash} {
 				for changed, write := index.getKey(index.numbers[hash]); changed != nil && write.Position.IsAfter(replaced.Position); changed, write = index.getKey(changed.previousNumber) {
+					if visitedCount++; visitedCount > maxDigestChangeCount {
+						return true, replaced.ModifiedAt
+					}
 					if first == nil || first.Position.IsAfter(write.Position) {
 						first = write
 					}

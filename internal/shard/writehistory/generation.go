@@ -44,7 +44,8 @@ type generationIndex struct {
 	decodedSize int
 	writes      []Write
 	keys        []indexedKey
-	// numbers maps a key's hash to its last change, and the result of hashAttempt to that attempt.
+	// numbers maps a key's hash to its last change, and the result of hashAttempt to that attempt. The key hash 0 stands for
+	// any key, in the last write of a connection.
 	// A number is one more than an index in keys.
 	numbers map[uint64]int32
 }
@@ -108,6 +109,10 @@ func (g *generation) getIndex() *generationIndex {
 }
 
 func (x *generationIndex) add(write *Write, results []KeyResult) {
+	// Only a write with a digest, or of level 2, has both.
+	if write.CallHash != 0 && write.InvocationID.IsSet() && len(results) > 0 {
+		x.numbers[hashAttempt(0, uint64(write.ConnectionID))] = int32(len(x.keys) + 1)
+	}
 	for _, result := range results {
 		added, number := indexedKey{KeyResult: result, writeIndex: int32(len(x.writes))}, int32(len(x.keys)+1)
 		if write.InvocationID.IsSet() {
@@ -116,12 +121,9 @@ func (x *generationIndex) add(write *Write, results []KeyResult) {
 		if write.CallHash != 0 && result.outcome == protocol.OutcomeOK {
 			x.numbers[hashAttempt(result.keyHash, uint64(write.CallHash))] = number
 		}
-		// Requests with other contents can share a signature or a digest, and must not hide this one.
+		// Requests with other contents can share a signature, and must not hide this one.
 		if write.CallHash != 0 && write.ContentHash != 0 && result.outcome == protocol.OutcomeOK {
 			x.numbers[hashAttempt(result.keyHash, addContent(uint64(write.CallHash), write.ContentHash))] = number
-			if write.InvocationID.IsSet() {
-				x.numbers[hashAttempt(result.keyHash, addContent(write.InvocationID.GetShortID(), write.ContentHash))] = number
-			}
 		}
 		if result.isChange() {
 			added.previousNumber, x.numbers[result.keyHash] = x.numbers[result.keyHash], number

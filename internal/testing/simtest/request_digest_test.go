@@ -46,6 +46,51 @@ func TestUnmarkedRetryUndoesNothingAndASecondCallSucceeds(t *testing.T) {
 	}
 }
 
+// The first call's connection carries nothing else, so only its response is in doubt.
+func TestLaterRequestOfAConnectionConfirmsOnlyItsOwnResponses(t *testing.T) {
+	for _, hasLostResponse := range []bool{false, true} {
+		runHistoryTrial(t, clustermap.Settings{}, func(r *trial, gateway *client.Client) {
+			source := r.newTile("slide/0", 100)
+			putTile := func(connectionID uint64, source client.Tile) error {
+				ctx := r.newUnmarkedAttempt()
+				router.GetWriteOptions(ctx).Caller.(*remoteCaller).timing.ConnectionID = connectionID
+				return getError(gateway.Put(ctx, simcluster.Bucket, source))
+			}
+			if hasLostResponse {
+				r.Require(putTile(1, source))
+			}
+			r.Require(putTile(2, source))
+			r.Require(putTile(2, r.newTile("slide/1", 100)))
+			r.Require(r.observer.deleteTiles(background, source.Key))
+			if err := putTile(3, source); hasLostResponse {
+				r.requireErrorIs("a possible retry", err, client.ErrUnknownOutcome)
+			} else {
+				r.Require(err)
+			}
+		})
+	}
+}
+
+// An attempt through a gateway of version 3.0 has only the ID.
+func TestRetryFindsAnAttemptOfTheOtherReleaseBeforeFinalization(t *testing.T) {
+	for _, isFirstFromOldGateway := range []bool{false, true} {
+		runHistoryTrial(t, clustermap.Settings{Level: clustermap.Level3}, func(r *trial, gateway *client.Client) {
+			source := r.newTile("slide/0", 100)
+			putTile := func(attempt int, isFromOldGateway bool) error {
+				ctx := r.newSDKAttempt("call", attempt)
+				if timing := &router.GetWriteOptions(ctx).Caller.(*remoteCaller).timing; !isFromOldGateway {
+					timing.FallbackID, timing.InvocationID, timing.Digest.Hash = timing.InvocationID, protocol.InvocationID{}, 1
+				}
+				return getError(gateway.Put(ctx, simcluster.Bucket, source))
+			}
+			r.Require(putTile(1, isFirstFromOldGateway))
+			r.Require(r.observer.deleteTiles(background, source.Key))
+			_ = putTile(2, !isFirstFromOldGateway) // It gets its first result or an unknown outcome.
+			r.requireErrorIs("Head after the retry", r.observer.headTile(background, source.Key), client.ErrNotFound)
+		})
+	}
+}
+
 func TestFirstAttemptWithARepeatedIDIsANewCall(t *testing.T) {
 	t.Parallel()
 	for name, event := range historyEvents {

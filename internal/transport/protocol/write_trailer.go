@@ -57,7 +57,7 @@ type WriteTrailer struct {
 // Call identifies the call on whose behalf a gateway writes.
 type Call struct {
 	InvocationID InvocationID
-	// Digest is set only without an InvocationID. It ends the trailer, where version 3.0 ignores it.
+	// Digest replaces any InvocationID. It ends the trailer, where version 3.0 ignores it.
 	Digest RequestDigest
 	// IsRetry means that the SDK may have made an earlier attempt.
 	IsRetry bool

@@ -25,6 +25,14 @@ or is open and has acknowledged it. Without a proxy that is exact, since a close
 Two first guesses were wrong. A gateway forgot an orderly close after 5 s, so a new leader applied one of s5cmd's later attempts; a query now keeps the entry.
 The close was compared with the key's last change, so a second change hid the first.
 
+The tester of this fix, a model, found three more mistakes:
+
+| Mistake | Fix | Test |
+|---|---|---|
+| Only the newest write with a digest was examined, so a second process's equal call hid the lost response. | Each is examined, and an applied call starts a new count. | `TestLaterRequestOfAConnectionConfirmsOnlyItsOwnResponses` |
+| After a gateway's restart, `aws s3 sync` stored 90 of 400 deleted tiles, and ran out of its retry quota. So it did behind HAProxy's `http-server-close`. | The saved log; without it, a later write of the same connection in the history. `Connection: close` counts as a proxy. | The same, and `TestDeliveredResponsesAreKnownAfterAnOrderlyRestart` |
+| A leader of version 3.0 ignores the digest, so pyarrow's retry had no identity during an upgrade. | At level 3 the ID is sent too, and logged in the short form that both releases find. | `TestRetryFindsAnAttemptOfTheOtherReleaseBeforeFinalization` |
+
 ## Ordinary writes that fail
 
 Five local nodes on a shared machine, without a fault. The CLI, s5cmd and rclone each uploaded and deleted the same 2,000 tiles in 100 slides three times, and all 18 commands succeeded.
@@ -42,7 +50,7 @@ A presigned request is therefore in doubt only after a failure of its connection
 That rule would also suit an immediate copy with a header signature, but would add 16 bytes and a lookup to every such write. It was not built.
 
 - **Cost.** 16 bytes for each write of these clients. A second CLI process that repeats the last call of an earlier one, after a change of its key and within 5 minutes, needs three attempts.
-  While a gateway is down, and after its crash, that holds for all its writes of the last 5 minutes, and for s5cmd and rclone too.
+  While a gateway is down, and after its crash, that holds for the last write of each connection to each shard, and for s5cmd and rclone too.
   One such put of rclone took 48 s after an orderly restart, so a stopping gateway now saves its log.
 - **Not covered.** The list in [Write ordering](../../../docs/write-ordering.md#retries-without-a-unique-id).
 - **Tests.** `TestUnmarkedRetryUndoesNothingAndASecondCallSucceeds`, `checkUnmarkedCalls`, and `test/clients/check_retries.py`.
