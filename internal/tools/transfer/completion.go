@@ -12,36 +12,44 @@ import (
 	"stripeseal/internal/tools/progress"
 )
 
-// SlideStore is a Store that tells the states of slides.
-type SlideStore interface {
-	Store
-	ReadSlideStates(ctx context.Context, bucket string, slides []string) ([]client.SlideState, error)
-}
-
 // importedSlides collects the keys of an import that completes its slides.
 type importedSlides struct {
 	slides tile.SlideSet
-	// tileCounts has the tiles that the cluster counts in each directory, without any marker.
-	tileCounts map[string]int64
+	tileCounts
 }
+
+// tileCounts has the tiles that the cluster counts in each directory, without its own marker.
+type tileCounts map[string]int64
 
 // AddKey is as in tile.SlideSet.
 func (s *importedSlides) AddKey(prefix, key string) {
 	if s.slides.AddKey(prefix, key); !tile.IsCompletionMarker(key) {
-		directory, _ := path.Split(key)
-		s.countTile(directory)
+		s.countKey(key)
 	}
 }
 
-func (s *importedSlides) countTile(directory string) {
-	for s.tileCounts[directory]++; tile.GetLocalityPrefix(directory) != directory; s.tileCounts[directory]++ {
-		directory, _ = path.Split(directory[:len(directory)-1])
+// countKey counts a marker only in the slides around its own.
+func (c tileCounts) countKey(key string) {
+	directory, _ := path.Split(key)
+	if !tile.IsCompletionMarker(key) {
+		c[directory]++
 	}
+	for tile.GetLocalityPrefix(directory) != directory {
+		directory, _ = path.Split(directory[:len(directory)-1])
+		c[directory]++
+	}
+}
+
+func (c tileCounts) checkCount(slide string, state client.SlideState) error {
+	if state.TileCount != c[slide] {
+		return fmt.Errorf("the slide has %d stored tiles, but %d were imported", state.TileCount, c[slide])
+	}
+	return nil
 }
 
 // ImportSlides is Import, and then completes the slides unless any file has failed, or a slide has other tiles than its files.
-func ImportSlides(ctx context.Context, store SlideStore, inputDirectory string, destination Location, observer progress.Observer) (progress.Summary, error) {
-	imported := &importedSlides{slides: tile.SlideSet{}, tileCounts: map[string]int64{}}
+func ImportSlides(ctx context.Context, store Store, inputDirectory string, destination Location, observer progress.Observer) (progress.Summary, error) {
+	imported := &importedSlides{slides: tile.SlideSet{}, tileCounts: tileCounts{}}
 	summary, err := importDirectory(ctx, store, inputDirectory, destination, observer, imported)
 	if err != nil {
 		return summary, err
@@ -63,10 +71,7 @@ func ImportSlides(ctx context.Context, store SlideStore, inputDirectory string, 
 				continue
 			}
 			summary.CompletedCount++
-			if slide, _ := tile.GetMarkedSlide(keys[index]); tile.GetLocalityPrefix(slide) != slide {
-				parent, _ := path.Split(slide[:len(slide)-1])
-				imported.countTile(parent)
-			}
+			imported.countKey(keys[index])
 		}
 		if err != nil {
 			return summary, err
@@ -77,7 +82,7 @@ func ImportSlides(ctx context.Context, store SlideStore, inputDirectory string, 
 
 // putMarkers makes one attempt for each marker whose slide has as many tiles as files. Nodes that are too old to count them
 // get plain markers.
-func (s *importedSlides) putMarkers(ctx context.Context, store SlideStore, bucket string, markers []client.Tile) []client.Result {
+func (s *importedSlides) putMarkers(ctx context.Context, store Store, bucket string, markers []client.Tile) []client.Result {
 	slides, results := make([]string, len(markers)), make([]client.Result, len(markers))
 	for index, marker := range markers {
 		slides[index], _ = tile.GetMarkedSlide(marker.Key)
@@ -91,8 +96,7 @@ func (s *importedSlides) putMarkers(ctx context.Context, store SlideStore, bucke
 	var verified []client.Tile
 	var indexes []int
 	for index, state := range states {
-		if expectedCount := s.tileCounts[slides[index]]; state.TileCount != expectedCount {
-			results[index].Err = fmt.Errorf("the slide has %d stored tiles, but %d were imported", state.TileCount, expectedCount)
+		if results[index].Err = s.checkCount(slides[index], state); results[index].Err != nil {
 			continue
 		}
 		verified = append(verified, client.Tile{Key: markers[index].Key, Condition: client.Condition{IfSlideVersion: state.Version}})
@@ -102,4 +106,37 @@ func (s *importedSlides) putMarkers(ctx context.Context, store SlideStore, bucke
 		results[indexes[position]] = result
 	}
 	return results
+}
+
+// verifyMarkers returns the marker files of slides that may be stored, and adds a failure for each other one. A marker that
+// completes its slide needs as many stored tiles as files, and as the export has recorded.
+func (i *importer) verifyMarkers(ctx context.Context, slides []string) (files []sourceFile, err error) {
+	names := make([]string, len(slides))
+	for index, slide := range slides {
+		names[index], _ = tile.GetMarkedSlide(i.markers.markers[slide].key)
+	}
+	states, err := readSlideStates(ctx, i.store, i.destination.Bucket, names)
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, client.ErrDenied) {
+		return nil, fmt.Errorf("read the states of slides: %w", err)
+	}
+	for index, slide := range slides {
+		file, count := i.markers.markers[slide], i.tileCounts[names[index]]
+		var failure error
+		switch {
+		case i.markers.hasFailure(slide):
+			failure = errIncompleteSlide
+		case file.isStaleMarker():
+		case file.record != nil && file.record.TileCount > count:
+			failure = fmt.Errorf("the slide was exported with %d tiles, but has %d files", file.record.TileCount, count)
+		case err == nil && states[index].TileCount != unknownTileCount:
+			failure, file.condition.IfSlideVersion = i.tileCounts.checkCount(names[index], states[index]), states[index].Version
+		}
+		if failure != nil {
+			i.AddProgress(1, 0, 0)
+			i.AddFailure(file.path, failure)
+		} else {
+			files = append(files, file)
+		}
+	}
+	return files, nil
 }

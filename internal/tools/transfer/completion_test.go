@@ -5,6 +5,8 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -157,4 +159,33 @@ func testMultipartObjectUnderARetention(p *sitePair) {
 	if failures := p.runImport(keepDeletes); len(failures) > 0 {
 		p.t.Fatalf("the import has the failures %q", failures)
 	}
+}
+
+// The destination has a further tile of one slide, and the directory lacks a file of another. Then a second export ends
+// before its markers.
+func testDirectoryImportCompletesNoMixedSlide(p *sitePair) {
+	p.putSlides(p.main, "first", "cases/0017/", "cases/", "occupied/", "partial/", "whole/")
+	directory, location, failures := p.t.TempDir(), Location{Bucket: p.bucket}, map[string]string{}
+	importDirectory := func() {
+		clear(failures)
+		_, err := Import(p.t.Context(), p.backup.store, directory, location, recordFailures(failures))
+		requireNoError(p.t, err)
+	}
+	_, err := Export(p.t.Context(), p.main.store, location, directory, recordFailures(failures))
+	requireNoError(p.t, err, os.Remove(filepath.Join(directory, "partial/9/0")), p.backup.store.CreateBucket(p.t.Context(), p.bucket))
+	p.putTiles(p.backup, "earlier", "occupied/9/7")
+	if importDirectory(); len(failures) != 2 {
+		p.t.Fatalf("the failures are %q, expected two markers", failures)
+	}
+	p.requireComplete("cases/", "cases/0017/", "whole/")
+	ctx, cancel := context.WithCancel(p.t.Context())
+	if _, err := Export(ctx, changingStore{p.main.store, cancel}, location, directory, recordFailures(failures)); err == nil {
+		p.t.Fatal("the cancelled export has succeeded")
+	}
+	importDirectory()
+	p.requireComplete()
+	_, err = Export(p.t.Context(), p.main.store, location, directory, recordFailures(failures))
+	requireNoError(p.t, err)
+	importDirectory()
+	p.requireComplete("cases/", "cases/0017/", "partial/", "whole/")
 }

@@ -41,6 +41,10 @@ type exporter struct {
 	markers  *markerQueue[exportedMarker]
 	// isStale has the keys of the markers that complete no slide.
 	isStale map[string]bool
+	// tileCounts has those of the slides, by the keys of their markers.
+	tileCounts map[string]int64
+	// lastSlides is those of the last key of invalidateMarkers.
+	lastSlides []string
 }
 
 // ResolveExportSource returns the directory of source, so that Export writes its content without its name. It fails
@@ -87,7 +91,8 @@ func ExportAndMerge(ctx context.Context, store Store, source Location, outputDir
 		return progress.Summary{}, fmt.Errorf("no key in the bucket %q is selected by %q", source.Bucket, source.Prefix)
 	}
 	markers := newMarkerQueue[exportedMarker]()
-	e := &exporter{Tracker: progress.Tracker{Observer: markers.recordFailures(observer)}, store: store, source: source, markers: markers, isStale: map[string]bool{}}
+	e := &exporter{Tracker: progress.Tracker{Observer: markers.recordFailures(observer)}, store: store, source: source, markers: markers}
+	e.isStale, e.tileCounts = map[string]bool{}, map[string]int64{}
 	if err = durable.MkdirAll(outputDirectory, 0o777); err == nil {
 		e.root, err = os.OpenRoot(outputDirectory)
 	}
@@ -102,6 +107,9 @@ func ExportAndMerge(ctx context.Context, store Store, source Location, outputDir
 	downloads.SetLimit(batchConcurrency)
 	var namer fileNamer
 	for hasPage && err == nil {
+		if err = e.invalidateMarkers(page); err != nil {
+			break
+		}
 		e.AddProgress(len(page), 0, 0)
 		for _, batch := range e.splitPage(page, &namer) {
 			downloads.Go(func() error { return e.downloadBatch(ctx, batch) })
@@ -220,7 +228,9 @@ func (e *exporter) writeFiles(
 		err := writeErrors[index]
 		if err == nil {
 			record := newManifestRecord(batch.files[index], &result.Info, fileMD5s[index])
-			record.CompletesNoSlide = e.isStale[key]
+			if record.CompletesNoSlide = e.isStale[key]; !record.CompletesNoSlide {
+				record.TileCount = e.tileCounts[key]
+			}
 			records = append(records, record)
 			err = e.checkDuplicateFiles(key, batch.files[index])
 		}

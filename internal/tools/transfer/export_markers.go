@@ -1,11 +1,15 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"path"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +28,44 @@ type exportedMarker struct {
 // readFeedEnd returns a page whose cursor follows every acknowledged change of source, unless a shard is unavailable.
 func readFeedEnd(ctx context.Context, store Store, source Location) (client.ChangePage, error) {
 	return store.ReadChanges(ctx, source.Bucket, client.ChangeOptions{Cursor: client.CursorNow, Prefix: source.Prefix, IsSynced: true})
+}
+
+// invalidateMarkers precedes the writes of tiles. The markers of an earlier export complete their slides no longer, unless
+// this export gets as far as writing them again.
+func (e *exporter) invalidateMarkers(tiles []client.Info) error {
+	if e.wasEmpty {
+		return nil
+	}
+	for _, listed := range tiles {
+		slides := listEnclosingSlides(listed.Key)
+		for _, slide := range slides {
+			if name, isInside := strings.CutPrefix(slide, e.source.getParentPrefix()); isInside && !slices.Contains(e.lastSlides, slide) {
+				if err := e.invalidateMarker(path.Clean(name)); err != nil {
+					return fmt.Errorf("record that the earlier export of %q is being replaced: %w", slide, err)
+				}
+			}
+		}
+		e.lastSlides = slides
+	}
+	return nil
+}
+
+func (e *exporter) invalidateMarker(directoryName string) error {
+	if info, _ := e.root.Lstat(path.Join(directoryName, tile.CompletionMarker)); info == nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	directory, err := e.root.OpenRoot(directoryName)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	records, _ := readManifest(filepath.Join(directory.Name(), manifestName)) // appendManifest reports a damaged one.
+	record := *cmp.Or(records[tile.CompletionMarker], &manifestRecord{Version: manifestVersion, File: tile.CompletionMarker})
+	if record.CompletesNoSlide {
+		return nil
+	}
+	record.CompletesNoSlide = true
+	return e.manifests.appendManifest(directory, []manifestRecord{record})
 }
 
 // exportMarkers takes the result of readFeedEnd from before the export's listing.
@@ -62,7 +104,7 @@ func (e *exporter) findStaleMarkers(ctx context.Context, slides []string, start 
 		return err
 	}
 	for index, slide := range slides {
-		if !states[index].IsComplete {
+		if e.tileCounts[slide+tile.CompletionMarker] = max(states[index].TileCount, 0); !states[index].IsComplete {
 			e.isStale[slide+tile.CompletionMarker] = true
 		}
 	}

@@ -112,12 +112,20 @@ func (r *round) subtractDeletes(count int64) {
 func (r *round) countTiles(ctx context.Context, limit int64) (int64, error) {
 	errLimit := errors.New("the limit is reached")
 	var count atomic.Int64
+	hasRoot := false
 	for page := (&client.ChangePage{HasMore: true}); page.HasMore; {
 		var err error
 		if page, err = r.listDestinationSlides(ctx, r.SourceLocation.Prefix, page.Cursor); err != nil {
 			return 0, err
 		}
-		recordedCount, others, err := r.sumSlideRecords(ctx, page.Changes)
+		// The followed directory may be a slide, and a part of others around it.
+		slides := slices.DeleteFunc(page.Changes, func(change client.Change) bool {
+			isRoot := change.Slide == r.SourceLocation.Prefix
+			isRepeated := isRoot && hasRoot
+			hasRoot = hasRoot || isRoot
+			return isRepeated
+		})
+		recordedCount, others, err := r.sumSlideRecords(ctx, slides)
 		if err != nil {
 			return 0, err
 		} else if count.Add(recordedCount) >= limit {

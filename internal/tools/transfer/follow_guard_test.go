@@ -285,3 +285,31 @@ func testFollowerActsAreAudited(p *sitePair) {
 		})
 	}
 }
+
+// The guard's count of the destination must equal a listing, wherever the prefixes put the bounds of slides.
+func testGuardCountsEachTileOnce(p *sitePair) {
+	for index, prefixes := range [][2]string{{"", ""}, {"", "site/"}, {"", "site/17/"}, {"a/", "b/17/"}, {"a/17/", "b/"}, {"a/17/", "b/17/"}} {
+		p := newSitePair(p.t, p.main, p.backup, fmt.Sprint(p.bucket, index))
+		source, destination := prefixes[0], prefixes[1]
+		configure := func(job *Follow) {
+			lowerGuard(job)
+			job.SourceLocation.Prefix, job.Destination.Prefix = source, destination
+		}
+		for _, directory := range []string{"1001/", "c/", "deleted/"} {
+			p.putTiles(p.main, "content", formatKeys(source+directory+"%d", 30)...)
+		}
+		for _, slide := range []string{"1000/12/", "1000/labels/", "1000/", "cases/0017/", "cases/", ""} {
+			p.putSlides(p.main, "content", source+slide)
+		}
+		p.copyOnce(configure)
+		expected := int64(len(p.listVersions(p.backup, "")))
+		p.deletePrefix(source + "deleted/")
+		p.copyOnce(configure)
+		name := clustermap.FollowerName{Bucket: p.bucket, Prefix: destination, Partition: 1, PartitionCount: 1}
+		stored, err := p.backup.store.UpdateFollower(p.t.Context(), protocol.FollowerRequest{Follower: clustermap.Follower{FollowerName: name, Owner: "test"}})
+		requireNoError(p.t, err)
+		if deletedCount, peakCount := deleteWindow(stored.Progress.DeleteCounts).getTotals(); deletedCount != 30 || peakCount != expected {
+			p.t.Errorf("from %q to %q, the guard has counted %d deletes of %d tiles, expected 30 of %d", source, destination, deletedCount, peakCount, expected)
+		}
+	}
+}

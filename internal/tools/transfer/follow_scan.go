@@ -144,7 +144,13 @@ func (f *follower) listDestinationSlides(ctx context.Context, directory, cursor 
 		change := &page.Changes[index]
 		change.Slide = replaceDirectory(max(change.Slide, options.Prefix), destination, source)
 	}
-	if directory == "" && destination != "" && options.Cursor == "" {
+	listsNumbered := directory == "" && destination != ""
+	// The feed has those of the numbered directories that have a marker.
+	page.Changes = slices.DeleteFunc(page.Changes, func(change client.Change) bool {
+		locality := destination + tile.GetLocalityPrefix(change.Slide)
+		return listsNumbered && change.Slide != "" && tile.GetLocalityPrefix(locality) != locality
+	})
+	if listsNumbered && options.Cursor == "" {
 		numbered, err := f.listNumberedDirectories(ctx)
 		if page.Changes = append(page.Changes, numbered...); err != nil {
 			return nil, err

@@ -25,7 +25,8 @@ type sourceFile struct {
 	path, key string
 	size      int
 	// record is nil if no manifest describes the file.
-	record *manifestRecord
+	record    *manifestRecord
+	condition client.Condition
 }
 
 // isStaleMarker reports whether the file is the marker of a slide that was not complete at its export.
@@ -54,6 +55,7 @@ type importer struct {
 	// duplicates has, for the path of each file whose key has several, the path of another one.
 	duplicates map[string]string
 	markers    *markerQueue[sourceFile]
+	tileCounts tileCounts
 	// slides, unless nil, collects the slides to complete, whose markers are then not copied.
 	slides *importedSlides
 }
@@ -76,7 +78,7 @@ func importDirectory(ctx context.Context, store Store, inputDirectory string, de
 	markers := newMarkerQueue[sourceFile]()
 	i := &importer{
 		Tracker: progress.Tracker{Observer: markers.recordFailures(observer)}, store: store, destination: destination,
-		duplicates: map[string]string{}, markers: markers, slides: slides,
+		duplicates: map[string]string{}, markers: markers, tileCounts: tileCounts{}, slides: slides,
 	}
 	err = i.runUploads(ctx, func(ctx context.Context) {
 		i.addEntries(ctx, inputDirectory, destination.getDirectory().Prefix, entries)
@@ -85,14 +87,9 @@ func importDirectory(ctx context.Context, store Store, inputDirectory string, de
 		return i.Summary, err
 	}
 	for _, slides := range markers.listGroups() {
-		var files []sourceFile
-		for _, slide := range slides {
-			if file := markers.markers[slide]; markers.hasFailure(slide) {
-				i.AddProgress(1, 0, 0)
-				i.AddFailure(file.path, errIncompleteSlide)
-			} else {
-				files = append(files, file)
-			}
+		files, err := i.verifyMarkers(ctx, slides)
+		if err != nil {
+			return i.Summary, err
 		}
 		if err := i.runUploads(ctx, func(ctx context.Context) {
 			for _, file := range files {
@@ -188,6 +185,7 @@ func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info 
 			return nil
 		}
 	}
+	i.tileCounts.countKey(key)
 	file := sourceFile{path: entryPath, key: key, size: int(info.Size()), record: record}
 	if _, isMarker := tile.GetMarkedSlide(key); isMarker && info.Name() == tile.CompletionMarker {
 		i.markers.markers[strings.TrimSuffix(entryPath, tile.CompletionMarker)] = file
@@ -223,7 +221,7 @@ func (i *importer) uploadBatch(ctx context.Context, files []sourceFile, byteCoun
 	}
 	buffer, tiles, errs := *pooled, make([]client.Tile, len(files)), make([]error, len(files))
 	for index, file := range files {
-		tiles[index] = client.Tile{Key: file.key, Data: buffer[: file.size : file.size+1], CompletesNoSlide: file.isStaleMarker()}
+		tiles[index] = client.Tile{Key: file.key, Data: buffer[: file.size : file.size+1], CompletesNoSlide: file.isStaleMarker(), Condition: file.condition}
 		buffer = buffer[file.size+1:]
 	}
 	sourcefile.RunConcurrently(len(files), func(index int) {
@@ -259,7 +257,7 @@ func (i *importer) uploadTiles(ctx context.Context, files []sourceFile, tiles []
 		switch {
 		case result.Err == nil:
 			copied.Add(progress.Summary{CopiedCount: 1, CopiedBytes: int64(files[index].size)})
-		case isTileError(result.Err):
+		case isTileError(result.Err) || errors.Is(result.Err, client.ErrConditionFailed):
 			i.AddFailure(files[index].path, result.Err)
 		default:
 			err = fmt.Errorf("upload %q: %w", files[index].path, result.Err)

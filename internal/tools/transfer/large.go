@@ -46,7 +46,7 @@ func (i *importer) putFile(ctx context.Context, file sourceFile) error {
 	}
 	defer content.Close()
 	_, err = i.store.PutObject(ctx, i.destination.Bucket, client.Object{
-		Key: file.key, Content: io.LimitReader(content, int64(file.size)+1), ExpectedSize: file.size, CompletesNoSlide: file.isStaleMarker(),
+		Key: file.key, Content: io.LimitReader(content, int64(file.size)+1), ExpectedSize: file.size, CompletesNoSlide: file.isStaleMarker(), Condition: file.condition,
 		Verify: func(info *client.Info) (err error) {
 			if info.Size != file.size {
 				return errSizeChanged

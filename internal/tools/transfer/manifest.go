@@ -55,6 +55,8 @@ type manifestRecord struct {
 	FileMD5 string `json:"file_md5,omitempty"`
 	// CompletesNoSlide is set for the marker of a slide that was not complete. Earlier releases ignore it.
 	CompletesNoSlide bool `json:"completes_no_slide,omitempty"`
+	// TileCount, unless 0, is that of a marker's complete slide.
+	TileCount int64 `json:"tile_count,omitempty"`
 }
 
 func newManifestRecord(file exportedFile, info *client.Info, fileMD5 [md5.Size]byte) manifestRecord {

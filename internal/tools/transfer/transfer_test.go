@@ -48,6 +48,10 @@ func (s *memoryStore) ReadChanges(context.Context, string, client.ChangeOptions)
 	return client.ChangePage{}, client.ErrInvalid
 }
 
+func (s *memoryStore) ReadSlideStates(context.Context, string, []string) ([]client.SlideState, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (s *memoryStore) GetMaxTileSize() int { return testMaxTileSize }
 
 func (s *memoryStore) GetMaxObjectSize() int { return testMaxTileSize }
