@@ -60,6 +60,9 @@ const IfSlideVersionRecord = "STRIPESEAL.if-slide-version"
 // MaxSlideStateCount limits the slides of one S3 request for their states.
 const MaxSlideStateCount = 1000
 
+// SubdirectoriesMode is the value of ?slide-states that asks for the number of subdirectories that the request does not name.
+const SubdirectoriesMode = "subdirectories"
+
 // SlideState is what the sender of a marker reads before it verifies the slide.
 type SlideState struct {
 	// TileCount leaves out the slide's marker, and the slides in named subdirectories.

@@ -1,6 +1,10 @@
 package s3
 
 import (
+	"path"
+	"slices"
+	"strings"
+
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
@@ -29,13 +33,40 @@ func (r *request) readSlideStates() error {
 			}
 		}
 	}
-	states, err := r.server.store.ReadSlideStates(r.connection.ctx, r.bucket, slides)
+	var states any
+	if r.Query.Get(slideStatesParameter) == tile.SubdirectoriesMode {
+		states, err = r.countOtherSubdirectories(slides)
+	} else {
+		states, err = r.server.store.ReadSlideStates(r.connection.ctx, r.bucket, slides)
+	}
 	if err != nil {
 		return err
 	}
 	r.audit.hasRecordedTiles = true
 	r.recordTiles(audit.ActionList, len(slides), func(index int) (string, error) { return slides[index], nil })
 	return r.writeJSON(states)
+}
+
+// countOtherSubdirectories returns, for each of directories, how many of its subdirectories are not among them. It lists
+// one page of each that has a subdirectory among them.
+func (r *request) countOtherSubdirectories(directories []string) ([]int, error) {
+	isNamed, isParent, counts := map[string]bool{}, map[string]bool{}, make([]int, len(directories))
+	for _, directory := range directories {
+		parent, _ := path.Split(strings.TrimSuffix(directory, "/"))
+		isNamed[directory], isParent[parent] = true, parent != ""
+	}
+	for index, directory := range directories {
+		if !isParent[directory] {
+			continue
+		}
+		isParent[directory] = false
+		page, err := r.server.store.List(r.connection.ctx, r.bucket, client.ListOptions{Prefix: directory, Delimiter: "/"})
+		if err != nil {
+			return nil, err
+		}
+		counts[index] = len(slices.DeleteFunc(page.CommonPrefixes, func(name string) bool { return isNamed[name] }))
+	}
+	return counts, nil
 }
 
 // parseMarkerOptions sets the fields of target that only a marker may have.

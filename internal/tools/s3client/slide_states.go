@@ -33,6 +33,21 @@ func (b *Bucket) ReadSlideStates(ctx context.Context, slides []string) (states [
 	return states, nil
 }
 
+// CountOtherSubdirectories returns, for each of at most tile.MaxSlideStateCount directories, how many of its stored subdirectories are
+// not among them. It is 0 for one with no subdirectory among them.
+func (b *Bucket) CountOtherSubdirectories(ctx context.Context, directories []string) (counts []int, err error) {
+	request, _ := json.Marshal(directories) // Strings can be encoded.
+	body, err := sendRequest(ctx, b, func(target *endpoint) ([]byte, error) {
+		return b.exchangeBodies(ctx, target, http.MethodPost, "slide-states="+tile.SubdirectoriesMode, request)
+	})
+	if IsUnsupported(err) { // The gateway is too old.
+		return nil, nil
+	} else if err == nil && (json.Unmarshal(body, &counts) != nil || len(counts) != len(directories)) {
+		return nil, fmt.Errorf("the response is not a JSON array of %d counts", len(directories))
+	}
+	return counts, err
+}
+
 // IsUnsupported reports whether a request has failed with the status 501.
 func IsUnsupported(err error) bool { return getStatusCode(err) == http.StatusNotImplemented }
 

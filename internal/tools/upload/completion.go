@@ -30,8 +30,8 @@ type markedDirectory struct {
 	// The outermost directory of a slide also needs its outerFiles, such as S.dzi, and the completion of all its inner ones.
 	outerFiles []*file
 	inner      []*markedDirectory
-	// isShared means that it may hold other slides too. If it does, its marker is left out, and the files are still stored.
-	isShared, isLeftOut bool
+	// isLeftOut means that it holds other slides too. Its marker is left out, and the files are still stored.
+	isLeftOut bool
 	// state is the last one that was read. It has no version if a node is too old.
 	state tile.SlideState
 }
@@ -75,7 +75,6 @@ func (s *slide) planMarkers() (unmarked []*file) {
 		return unmarked
 	}
 	outermost.outerFiles, outermost.inner = unmarked, s.directories[:len(s.directories)-1]
-	outermost.isShared = !s.isTree() && (outermost.innerMarkerCount > 0 || s.mayHoldOtherSlides())
 	return nil
 }
 
@@ -86,9 +85,6 @@ func (s *slide) listTiles() []*file {
 
 // mayHoldOtherSlides reports whether the files of a layoutDirectory are slides by themselves, or lie beside slides.
 func (s *slide) mayHoldOtherSlides() bool {
-	isWholeSlide := func(member *file) bool {
-		return tile.HasWholeSlideExtension(member.key) && (!tile.IsTIFF(member.key) || member.isLarge())
-	}
 	return s.layout == layoutDirectory && !s.hasDICOMFile() && (len(s.children) > 0 || slices.ContainsFunc(s.files, isWholeSlide))
 }
 
@@ -119,20 +115,6 @@ func (u *uploader) readStates(ctx context.Context, directories []*markedDirector
 		}
 		return err
 	})
-}
-
-// checkTileCount follows a comparison of the files, which has followed the read of the state.
-func (u *uploader) checkTileCount(directory *markedDirectory) {
-	storedCount := len(selectFiles(directory.files, func(member *file) bool { return !isAbsent(member) }))
-	otherCount := directory.state.TileCount - int64(storedCount+directory.innerMarkerCount)
-	switch owner := directory.marker.slide; {
-	case otherCount <= 0 || owner.getError() != nil:
-	case directory.isShared:
-		directory.isLeftOut = true
-		u.AddNotice("%q gets no marker, because it has %d stored tiles of other uploads", directory.name, otherCount)
-	default:
-		owner.setError(fmt.Errorf("%q has %d stored tiles that are not among the files; upload to another prefix, or delete the stored slide first", directory.name, otherCount))
-	}
 }
 
 // completeSlides puts the markers of the slides whose files have not changed, the outermost ones last.
@@ -218,11 +200,13 @@ func (u *uploader) verifyDirectories(ctx context.Context, directories []*markedD
 	if err == nil {
 		err = u.runBatches(ctx, files, u.verifyFiles)
 	}
+	if err == nil {
+		err = u.checkTileCounts(ctx, directories)
+	}
 	if err != nil {
 		return err
 	}
 	for _, directory := range directories {
-		u.checkTileCount(directory)
 		for _, inner := range directory.inner {
 			if inner.state.Version != "" && !inner.state.IsComplete {
 				directory.marker.slide.setError(fmt.Errorf("%q was changed or deleted during the upload", inner.name))

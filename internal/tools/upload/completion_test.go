@@ -3,6 +3,7 @@ package upload
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -127,6 +128,38 @@ func TestUploadCompletesOnlyWhatItHasVerified(t *testing.T) {
 	requireUpload("files", "b.svs", false, map[string]client.SlideState{"files/": {TileCount: 2, HasMarker: true}})
 	requireUpload("site", "0017/a.dcm", false, nil)
 	requireUpload("site", "0018/a.dcm", false, map[string]client.SlideState{"site/": {TileCount: 4}, "site/0017/": newComplete(1), "site/0018/": newComplete(1)})
+
+	for index, names := range [][2]string{{"a.kfb", "b.kfb"}, {"a.svs", "b.svs b.dcm"}, {"2027/01/10/a.jpg", "2027/01/11/b.jpg"}, {"1234/1.jpg", "1235/1.jpg"}} {
+		prefix := fmt.Sprint("shared-", index)
+		requireUpload(prefix, names[0], false, nil)
+		requireUpload(prefix, names[1], false, nil)
+		if _, err := store.Head(ctx, "slides", prefix+"/"+strings.Fields(names[1])[0]); err != nil {
+			t.Errorf("%q after %q: %v", names[1], names[0], err)
+		}
+	}
+	requireUpload("case", "3.dcm 2/3.dcm 2/_SUCCESS _SUCCESS", true, map[string]client.SlideState{"case/": newComplete(2)})
+	putTiles := func(keys string) {
+		for key := range strings.FieldsSeq(keys) {
+			_, err := store.Put(ctx, "slides", client.Tile{Key: key})
+			requireNoError(t, err)
+		}
+	}
+	putTiles("synced/ synced/1/ synced/.DS_Store synced/1/._2.dcm")
+	requireUpload("synced", "1.dcm 1/2.dcm 1/._2.dcm", false, map[string]client.SlideState{"synced/": newComplete(6)})
+
+	uploadArray := func(name string) (progress.Summary, error) {
+		files := mergeFiles(map[string]string{"S.zarr/zarr.json": "{}", "S.zarr/a/zarr.json": "{}"}, newArrayFiles("S.zarr/a/"+name+"/", `"uint8"`, "", "ab"))
+		return SendSlides(ctx, bucket, Config{Directory: createDirectory(t, files)}, progress.Observer{
+			OnProgress: func(progress.Summary) {}, OnFailure: func(name string, err error) { t.Log(name, err) }, OnNotice: func(string) {},
+		})
+	}
+	for index, name := range []string{"he", "ihc", "he"} {
+		if summary, err := uploadArray(name); err != nil || (summary.CopiedCount+summary.CompletedCount > 0) != (name == "he") {
+			t.Errorf("the upload %d, of the array %s, has %+v and the error %v", index, name, summary, err)
+		} else if index == 1 {
+			putTiles("S.zarr/labels/zarr.json") // A job's result does not stop a repetition.
+		}
+	}
 
 	hookMarker := func(hasSlideStates bool, handle requestHook) {
 		var isHandled atomic.Bool

@@ -96,7 +96,7 @@ func (u *uploader) uploadWatchedGroup(ctx context.Context, slides []*slide) erro
 	}
 	for _, found := range slides {
 		if found.isDeleted = slices.ContainsFunc(found.files, isAbsent); found.isDeleted {
-			isShared := found.mayHoldOtherSlides()
+			isShared := !found.isOneSpecimen()
 			found.withheldReason = errDeleted
 			found.files = slices.DeleteFunc(found.files, func(member *file) bool { return !isShared || isAbsent(member) })
 			u.AddNotice("skipped %q, because %v", found.name, errDeleted)

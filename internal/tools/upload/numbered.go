@@ -59,6 +59,7 @@ func (s *slide) addScannedDirectory(nested *slide) {
 		member.slide = s
 	}
 	s.files, s.temporaryPaths = append(s.files, nested.files...), append(s.temporaryPaths, nested.temporaryPaths...)
+	s.systemKeys = append(s.systemKeys, nested.systemKeys...)
 	s.setError(nested.getError())
 	s.lastArrivalAt, s.lastDirectoryChangeAt = max(s.lastArrivalAt, nested.lastArrivalAt), max(s.lastDirectoryChangeAt, nested.lastDirectoryChangeAt)
 	for _, child := range nested.children {

@@ -92,6 +92,10 @@ type slide struct {
 	files []*file
 	// temporaryPaths are left out, and emptyPaths are the subdirectories without an entry.
 	temporaryPaths, emptyPaths []string
+	// systemKeys are those of the system files, which are left out.
+	systemKeys []string
+	// isArray has the directories of the Zarr arrays, once the descriptor has been inspected.
+	isArray map[string]bool
 	// fingerprint changes with each file and temporary name.
 	fingerprint uint64
 	// lastArrivalAt is the latest getArrivalTime of its files and children, and lastDirectoryChangeAt the latest modification
@@ -166,7 +170,7 @@ func (s source) scanSlide() *slide {
 }
 
 // readDirectory returns the entries that are uploaded.
-func (s *slide) readDirectory(directory string) []fs.DirEntry {
+func (s *slide) readDirectory(directory, prefix string) []fs.DirEntry {
 	entries, err := os.ReadDir(directory)
 	if errors.Is(err, fs.ErrNotExist) && directory == s.path && s.descriptorName != "" {
 		return nil
@@ -180,6 +184,8 @@ func (s *slide) readDirectory(directory string) []fs.DirEntry {
 		isTemporary := !isSystem && isTemporaryName(entry.Name())
 		if isTemporary {
 			s.temporaryPaths = append(s.temporaryPaths, filepath.Join(directory, entry.Name()))
+		} else if isSystem && !entry.IsDir() && utf8.ValidString(entry.Name()) {
+			s.systemKeys = append(s.systemKeys, prefix+entry.Name())
 		}
 		return isSystem || isTemporary
 	})
@@ -190,7 +196,7 @@ func (s *slide) readDirectory(directory string) []fs.DirEntry {
 }
 
 func (s *slide) addDirectory(directory, prefix string) {
-	entries := s.readDirectory(directory)
+	entries := s.readDirectory(directory, prefix)
 	if s.layout == layoutDirectory {
 		s.detectLayout(entries)
 	}

@@ -41,9 +41,10 @@ func (u *uploader) uploadGroup(ctx context.Context, slides []*slide) error {
 		return err
 	} else if err := u.runBatches(ctx, files, u.compareFiles); err != nil {
 		return err
-	}
-	for _, directory := range directories {
-		u.checkTileCount(directory)
+	} else if err := u.checkTileCounts(ctx, directories); err != nil {
+		return err
+	} else if err := u.checkSubdirectories(ctx, slides); err != nil {
+		return err
 	}
 	if err := u.runBatches(ctx, selectFiles(files, func(member *file) bool { return !isAbsent(member) }), u.checkStoredFiles); err != nil {
 		return err
@@ -70,6 +71,8 @@ func (u *uploader) uploadGroup(ctx context.Context, slides []*slide) error {
 		}
 	}
 	if err := u.runBatches(ctx, unmarked, u.verifyFiles); err != nil {
+		return err
+	} else if err := u.checkSubdirectories(ctx, slides); err != nil { // Of two concurrent uploads, the later one finds the other.
 		return err
 	}
 	if err := u.completeSlides(ctx, slides); err != nil {

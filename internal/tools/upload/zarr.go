@@ -67,6 +67,7 @@ func (n *zarrNode) isDescribed(directory string) bool {
 // checkZarr requires the metadata of the root, of every node that a group names, and of every chunk. It expects all chunks.
 func (i *inspection) checkZarr() error {
 	nodes := map[string]*zarrNode{}
+	i.isArray = map[string]bool{}
 	for _, found := range i.files {
 		if err := i.readZarrMetadata(found.key, nodes); err != nil {
 			return err
@@ -133,7 +134,7 @@ func (i *inspection) readZarrMetadata(key string, nodes map[string]*zarrNode) er
 	}
 	node.isDeclared = true
 	if name == ".zarray" || fields["shape"] != nil || string(fields["node_type"]) == `"array"` {
-		node.array = &zarrArray{}
+		node.array, i.isArray[directory] = &zarrArray{}, true
 		return i.readDescriptor(key, node.array.unmarshalMetadata, nil)
 	}
 	node.addAttributes(fields["attributes"])
