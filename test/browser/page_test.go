@@ -110,7 +110,7 @@ func TestStatusPageShowsHealthAndKeepsItsChartsAcrossARestart(t *testing.T) {
 	}
 	const hasBars = `!!document.querySelector(".bar .seal") && !!document.querySelector(".bar .journal") && !!document.querySelector(".bar .logical")`
 	page.waitUntil(browserTimeout, showsOK+` && document.querySelector("#survivable").innerText === "2" && `+hasBars)
-	page.waitUntil(browserTimeout, `/^\S+\t4,000\t23 MiB$/m.test(document.querySelector("#buckets").innerText)`)
+	page.waitUntil(browserTimeout, `/^\S+\t4,000\t23 MiB\t0\t23 MiB\t-\t-$/m.test(document.querySelector("#buckets").innerText)`)
 	page.saveScreenshot("ok")
 
 	const getChartStart = `document.querySelector(".axis span")?.innerText`

@@ -139,3 +139,14 @@ func TestUsageHistoryIsSavedAndCoversAWeek(t *testing.T) {
 		t.Errorf("a sample of %v is used two weeks later", stale.Time)
 	}
 }
+
+func TestPageDoesNotCountRemovedNodes(t *testing.T) {
+	disks := []status.Device{{Kind: status.DeviceCapacity, DeviceInfo: status.DeviceInfo{SizeBytes: 1 << 30}}}
+	page, err := renderPage(&status.Status{Nodes: []status.Node{
+		{Node: clustermap.Node{ID: 1, State: clustermap.NodeUp}, IsReachable: true, Devices: disks},
+		{Node: clustermap.Node{ID: 2, State: clustermap.NodeRemoved}, IsReachable: true, Devices: disks},
+	}}, nil, nil, 1)
+	if err != nil || !strings.Contains(string(page), "<small>1, not counting 1 removed;") || !regexp.MustCompile(`of 1(\.0+)? GiB in service`).Match(page) {
+		t.Errorf("error is %v, and the page is:\n%s", err, page)
+	}
+}

@@ -70,6 +70,8 @@ type pageData struct {
 	Drives                []status.Drive
 	UnknownLifeCount      int
 	UnresponsiveNodeCount int
+	// MemberCount leaves out the removed nodes.
+	MemberCount, RemovedNodeCount int
 }
 
 // getNodeRank orders the table of nodes.
@@ -112,6 +114,11 @@ func renderPage(current *status.Status, samples []sample, members []clustermap.N
 		data.SortedNodes = append(data.SortedNodes, &current.Nodes[index])
 		if current.Nodes[index].IsUnresponsive() {
 			data.UnresponsiveNodeCount++
+		}
+		if current.Nodes[index].State == clustermap.NodeRemoved {
+			data.RemovedNodeCount++
+		} else {
+			data.MemberCount++
 		}
 	}
 	slices.SortStableFunc(data.SortedNodes, func(a, b *status.Node) int { return cmp.Compare(getNodeRank(a), getNodeRank(b)) })

@@ -34,6 +34,54 @@ function showFreshness() {
 }
 
 /**
+ * Replaces only the characters that differ, so that a selection of the others stays.
+ * @param {Text} node
+ * @param {string} text
+ * @returns {void}
+ */
+function updateText(node, text) {
+  const commonLength = Math.min(node.length, text.length);
+  let prefixLength = 0;
+  while (prefixLength < commonLength && node.data[prefixLength] === text[prefixLength]) {
+    prefixLength++;
+  }
+  let suffixLength = 0;
+  while (prefixLength + suffixLength < commonLength && node.data.at(-1 - suffixLength) === text.at(-1 - suffixLength)) {
+    suffixLength++;
+  }
+  node.replaceData(prefixLength, node.length - prefixLength - suffixLength, text.slice(prefixLength, text.length - suffixLength));
+}
+
+/**
+ * Makes the children of parent equal to those of source. It keeps each one whose tag and
+ * attributes are unchanged, and with it the selection and the focus.
+ * @param {Node} parent
+ * @param {Node} source
+ * @returns {void}
+ */
+function updateChildren(parent, source) {
+  const children = [...parent.childNodes];
+  const replacements = [...source.childNodes];
+  for (const [index, replacement] of replacements.entries()) {
+    const child = children.at(index);
+    if (child === undefined) {
+      parent.appendChild(replacement);
+    } else if (child.isEqualNode(replacement)) {
+      continue;
+    } else if (child instanceof Text && replacement instanceof Text) {
+      updateText(child, replacement.data);
+    } else if (child.cloneNode().isEqualNode(replacement.cloneNode())) {
+      updateChildren(child, replacement);
+    } else {
+      child.replaceWith(replacement);
+    }
+  }
+  for (const child of children.slice(replacements.length)) {
+    child.remove();
+  }
+}
+
+/**
  * The regions themselves stay in the document, so they keep their scroll positions. The one at the
  * window's center does not move if those above it change their height.
  * @param {Document} page
@@ -44,10 +92,7 @@ function replaceRegions(page) {
   const anchor = regions.findLast((region) => region.getBoundingClientRect().top <= innerHeight / 2) ?? document.body;
   const anchorTop = anchor.getBoundingClientRect().top;
   for (const region of regions) {
-    const replacement = getElement(page, region.id);
-    if (!region.isEqualNode(replacement)) {
-      region.replaceChildren(...replacement.childNodes);
-    }
+    updateChildren(region, getElement(page, region.id));
   }
   if (scrollY > 0) {
     scrollBy(0, anchor.getBoundingClientRect().top - anchorTop);

@@ -16,10 +16,17 @@ type Capacity struct {
 	SizeBytes, UsedBytes int64
 }
 
-// GetCapacity leaves out lost nodes, even if they answer.
+func (c Capacity) getFillPercent() *float64 {
+	if c.SizeBytes == 0 {
+		return nil
+	}
+	return new(100 * float64(c.UsedBytes) / float64(c.SizeBytes))
+}
+
+// GetCapacity leaves out lost and removed nodes, even if they answer.
 func (s *Status) GetCapacity() (capacity Capacity) {
 	for _, node := range s.Nodes {
-		if node.isLost() {
+		if node.isLost() || node.State == clustermap.NodeRemoved {
 			continue
 		}
 		for _, drive := range node.Devices {
@@ -68,7 +75,7 @@ func (s *Status) addCapacityWarnings() {
 		s.addWarning("stripes can fill only %s of the capacity disks, because a node holds one chunk of each; spread the disks more evenly, or add large nodes", FormatPercent(usableBytes, sizeBytes))
 	}
 	if usableBytes > 0 && 100*float64(usedBytes)/float64(usableBytes) >= compaction.PressureFillPercent {
-		s.addWarning("the capacity disks are %s full; add capacity or delete tiles, because compaction may now exceed 2.0x", FormatPercent(usedBytes, usableBytes))
+		s.addWarning("the capacity disks are %s full, so compaction may now exceed 2.0x; %s", FormatPercent(usedBytes, usableBytes), s.formatSpaceRemedies())
 	}
 	if ids := s.listNodeIDs(func(node *Node) bool { return node.IsFileSystemFull && node.State == clustermap.NodeUp }); len(ids) > 0 {
 		s.addWarning("the file systems of the capacity disks are full on %s; free space on them", formatNodeIDs(ids))

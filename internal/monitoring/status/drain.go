@@ -48,7 +48,7 @@ func (s *Status) listDrainSteps() (steps []string) {
 	if ids := s.listNodeIDs((*Node).hasUnfinishedDrain); len(ids) > 0 {
 		step := fmt.Sprintf("Keep %s running until the drain ends; the notes show what is left. `stripeseal node undrain ID` cancels it.", formatNodeIDs(ids))
 		if capacity := s.estimateCapacity(); capacity.UsedBytes > s.getUsableBytes(capacity)/100*chunkstore.FullPercent {
-			step = fmt.Sprintf("The other nodes have no space for the chunks of %s. Add capacity, delete tiles, or run `stripeseal node undrain ID`.", formatNodeIDs(ids))
+			step = fmt.Sprintf("The other nodes have no space for the chunks of %s. Run `stripeseal node undrain ID`, or %s.", formatNodeIDs(ids), s.formatSpaceRemedies())
 		}
 		steps = append(steps, step)
 	}

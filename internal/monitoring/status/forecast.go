@@ -27,7 +27,7 @@ type Forecast struct {
 	// GrowthBytesPerDay is the mean of the last SpanSeconds.
 	GrowthBytesPerDay float64 `json:"growth_bytes_per_day"`
 	SpanSeconds       float64 `json:"span_seconds"`
-	// DaysUntilFull is the time until puts are refused. It is nil unless the usage grows.
+	// DaysUntilFull is the time until puts are refused. It is 0 while a shard is full, and otherwise nil unless the usage grows.
 	DaysUntilFull *float64 `json:"days_until_full"`
 }
 
@@ -50,6 +50,11 @@ func (s *Status) addForecast(reports []*NodeReport) {
 		return
 	}
 	s.Forecast = &Forecast{GrowthBytesPerDay: float64(latest.Bytes-oldest.Bytes) / (span.Hours() / 24), SpanSeconds: span.Seconds()}
+	// Shards can be full at any fill level, for example if the file systems are.
+	if s.FullShardCount > 0 {
+		s.Forecast.DaysUntilFull = new(0.0)
+		return
+	}
 	if s.Forecast.GrowthBytesPerDay <= 0 {
 		return
 	}
@@ -58,8 +63,19 @@ func (s *Status) addForecast(reports []*NodeReport) {
 	days := float64(freeBytes) / s.Forecast.GrowthBytesPerDay
 	s.Forecast.DaysUntilFull = &days
 	if days < forecastWarningDays && span >= minWarningSpan {
-		s.addWarning("the capacity disks will be full in %s, %s; add capacity or delete tiles", s.Forecast.FormatTimeUntilFull(), s.Forecast.FormatGrowth())
+		s.addWarning("the capacity disks will be full in %s, %s; %s", s.Forecast.FormatTimeUntilFull(), s.Forecast.FormatGrowth(), s.formatSpaceRemedies())
 	}
+}
+
+// FormatTimeUntilFull is that of Forecast, unless writes are refused already.
+func (s *Status) FormatTimeUntilFull() string {
+	switch {
+	case s.FullShardCount > 0:
+		return "full now"
+	case s.isRefusingWrites():
+		return "writes are refused"
+	}
+	return s.Forecast.FormatTimeUntilFull()
 }
 
 // FormatTimeUntilFull returns a duration, or says that there is none.
@@ -76,7 +92,7 @@ func (f *Forecast) FormatTimeUntilFull() string {
 // FormatGrowth describes the basis of the forecast.
 func (f *Forecast) FormatGrowth() string {
 	if f == nil {
-		return "it needs every shard's totals, and a few minutes of samples"
+		return "a forecast needs every shard's totals, and a few minutes of samples"
 	}
 	span := time.Duration(f.SpanSeconds) * time.Second
 	spanText := fmt.Sprintf("%.0f min", span.Minutes())

@@ -130,7 +130,7 @@ func (s *Status) PrintSummary(output io.Writer) error {
 		bytesize.Size(s.CheckpointBytes), s.CheckpointLagSeconds, degradedNote)
 	capacity := s.GetCapacity()
 	fmt.Fprintf(table, "Capacity:\t%s of %v\n", FormatPercent(capacity.UsedBytes, capacity.SizeBytes), bytesize.Size(capacity.SizeBytes))
-	fmt.Fprintf(table, "Time until full:\t%s (%s)\n", s.Forecast.FormatTimeUntilFull(), s.Forecast.FormatGrowth())
+	fmt.Fprintf(table, "Time until full:\t%s (%s)\n", s.FormatTimeUntilFull(), s.Forecast.FormatGrowth())
 	s.printTraffic(table)
 	if progress := s.FormatRebalance(); progress != "" {
 		fmt.Fprintf(table, "Rebalance:\t%s\n", progress)

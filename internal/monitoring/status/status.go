@@ -62,6 +62,7 @@ type Status struct {
 	// FeatureLevel is the level in force.
 	FeatureLevel   clustermap.Level `json:"feature_level"`
 	LegalHoldCount int              `json:"legal_hold_count"`
+	undeleteCounts undeleteCounts
 	// ControlLeader is 0 while the control group is unavailable.
 	ControlLeader       clustermap.NodeID `json:"control_leader"`
 	ShardCount          int               `json:"shard_count"`
@@ -69,6 +70,8 @@ type Status struct {
 	RedundantShardCount int               `json:"redundant_shard_count"`
 	// FullShardCount counts the shards that refuse puts for lack of capacity.
 	FullShardCount int `json:"full_shard_count"`
+	// FillPercent is the used share of GetCapacity. It is nil if no capacity disk has been reported.
+	FillPercent *float64 `json:"fill_percent"`
 	// SurvivableFailures is how many more nodes the worst-placed data can lose, or -1.
 	SurvivableFailures int `json:"survivable_failures"`
 	// IsFullyRedundant means that the health is HealthOK, or is lowered only by refused writes.

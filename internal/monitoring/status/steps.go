@@ -68,7 +68,7 @@ func (s *Status) ListNextSteps() (steps []string) {
 		steps = append(steps, "Wait for the nodes to catch up and repair. If this lasts, search their logs for `background job failed`.")
 	}
 	if s.FullShardCount > 0 {
-		steps = append(steps, "Add nodes or capacity disks, or delete tiles.")
+		steps = append(steps, s.formatSpaceStep())
 	}
 	addNodeStep(func(node *Node) bool { return node.Refusal != "" }, "Remove the cause of the refusals on %s. Clients can retry the refused writes.")
 	addNodeStep((*Node).hasWornDevice, "Replace the worn drives of %s, one node at a time. `stripeseal wear` lists them first.")

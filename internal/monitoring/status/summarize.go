@@ -31,6 +31,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 		}
 		summary.addNode(node, v.nodes[index], record, now)
 	}
+	summary.undeleteCounts, summary.FillPercent = countUndeletePeriods(v.clusterMap.Buckets), summary.GetCapacity().getFillPercent()
 	summary.addObservedFaults(v)
 	summary.addShards(v)
 	summary.addRebalanceProgress(v)

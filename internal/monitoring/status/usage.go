@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -39,6 +40,8 @@ type Bucket struct {
 	Quota clustermap.Quota `json:"quota,omitzero"`
 	// QuotaBytes is Bytes with the open uploads, the retained tiles, and the deleted large objects that are not freed yet.
 	QuotaBytes int64 `json:"quota_used_bytes"`
+	// Policy is only for the text and the page.
+	Policy clustermap.DeletionPolicy `json:"-"`
 }
 
 // usageTarget is a node, and the ranges of the shards that it has reported to lead.
@@ -129,7 +132,8 @@ func (c *collector) addUsage(ctx context.Context, summary *Status, observed *vie
 	}
 	summary.Buckets = make([]Bucket, 0, len(observed.clusterMap.Buckets))
 	for _, name := range slices.Sorted(maps.Keys(observed.clusterMap.Buckets)) {
-		bucket := Bucket{Name: name, BucketUsage: sum[name], Quota: observed.clusterMap.Buckets[name].Quota, QuotaBytes: sum.GetQuotaBytes(name)}
+		settings := observed.clusterMap.Buckets[name]
+		bucket := Bucket{Name: name, BucketUsage: sum[name], Quota: settings.Quota, QuotaBytes: sum.GetQuotaBytes(name), Policy: settings.Policy}
 		summary.Buckets = append(summary.Buckets, bucket)
 		if ratio := bucket.GetQuotaRatio(); ratio >= quotaWarningRatio {
 			summary.addWarning("bucket %q uses %d%% of its quota of %v; puts are refused from 100%%", name, int(100*ratio), bucket.Quota)
@@ -142,10 +146,33 @@ func (b Bucket) GetQuotaRatio() float64 {
 	return b.Quota.GetUsedRatio(b.QuotaBytes, b.GetQuotaTileCount())
 }
 
-// ListLargestBuckets returns the first of Buckets by size.
+// FormatQuota returns the used share and the limits of the quota, or a dash without one.
+func (b Bucket) FormatQuota() string {
+	if !b.Quota.IsSet() {
+		return "-"
+	}
+	return fmt.Sprintf("%d%% of %v", int(100*b.GetQuotaRatio()), b.Quota)
+}
+
+// FormatProtection returns the settings that refuse deletes or keep their space in use, or a dash without any.
+func (b Bucket) FormatProtection() string {
+	var parts []string
+	if b.Policy.UndeletePeriod > 0 {
+		parts = append(parts, fmt.Sprint("undelete period ", b.Policy.UndeletePeriod))
+	}
+	if b.Policy.Retention > 0 {
+		parts = append(parts, fmt.Sprint("retention ", b.Policy.Retention))
+	}
+	if b.Policy.IsLocked {
+		parts = append(parts, "locked")
+	}
+	return cmp.Or(strings.Join(parts, ", "), "-")
+}
+
+// ListLargestBuckets returns the first of Buckets by QuotaBytes, which is all that they keep on the disks.
 func (s *Status) ListLargestBuckets() []Bucket {
 	buckets := slices.Clone(s.Buckets)
-	slices.SortStableFunc(buckets, func(a, b Bucket) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	slices.SortStableFunc(buckets, func(a, b Bucket) int { return cmp.Compare(b.QuotaBytes, a.QuotaBytes) })
 	return buckets[:min(len(buckets), maxListedBucketCount)]
 }
 
@@ -162,10 +189,11 @@ func (s *Status) FormatBucketNote() string {
 
 func (s *Status) printBuckets(table io.Writer) {
 	if len(s.Buckets) > 0 {
-		fmt.Fprintln(table, "\nBUCKET\tTILES\tBYTES")
+		fmt.Fprintln(table, "\nBUCKET\tTILES\tBYTES\tRETAINED TILES\tTOTAL BYTES\tQUOTA\tPROTECTION")
 	}
 	for _, bucket := range s.ListLargestBuckets() {
-		fmt.Fprintf(table, "%s\t%s\t%v\n", bucket.Name, humanize.Comma(bucket.TileCount), bytesize.Size(bucket.Bytes))
+		fmt.Fprintf(table, "%s\t%s\t%v\t%s\t%v\t%s\t%s\n", bucket.Name, humanize.Comma(bucket.TileCount), bytesize.Size(bucket.Bytes),
+			humanize.Comma(bucket.RetainedCount), bytesize.Size(bucket.QuotaBytes), bucket.FormatQuota(), bucket.FormatProtection())
 	}
 	if note := s.FormatBucketNote(); note != "" {
 		fmt.Fprintf(table, "Buckets: %s\n", note)
