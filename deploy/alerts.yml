@@ -55,11 +55,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A capacity disk of node {{ $labels.id }} ({{ $labels.address }}) is slow. `stripeseal status` names it."
+      # Repair waits by design for a node that is down and not lost: in a hold, or in the repair delay.
       - alert: StripesealRepairStalled
         expr: >-
           min by (job) (min_over_time(stripeseal_cluster_degraded_segments[1h])
           + min_over_time(stripeseal_cluster_degraded_checkpoint_stripes[1h])) > 0
           and max by (job) (increase(stripeseal_cluster_written_bytes_total{kind="capacity", cause="repair"}[1h])) == 0
+          unless min by (job) (min_over_time(stripeseal_cluster_nodes{state="down"}[15m])) > 0
         for: 15m
         labels: {severity: critical}
         annotations:

@@ -25,6 +25,21 @@ tests:
         exp_alerts:
           - exp_labels: {job: cluster, severity: critical}
             exp_annotations: {summary: "7 stripes are degraded, and repair writes nothing."}
+  - name: repair is not stalled while a node is held, but is once the node is lost, despite the restart of another
+    interval: 1m
+    input_series:
+      - {series: 'stripeseal_cluster_degraded_segments{job="cluster"}', values: 5x300}
+      - {series: 'stripeseal_cluster_degraded_checkpoint_stripes{job="cluster"}', values: 0x300}
+      - {series: 'stripeseal_cluster_written_bytes_total{job="cluster", kind="capacity", cause="repair"}', values: 0x300}
+      - {series: 'stripeseal_cluster_nodes{job="cluster", state="down"}', values: 1x240 0x40 1x4 0x13}
+    alert_rule_test:
+      - {eval_time: 2h, alertname: StripesealRepairStalled}
+      - {eval_time: 250m, alertname: StripesealRepairStalled}
+      - eval_time: 285m
+        alertname: StripesealRepairStalled
+        exp_alerts:
+          - exp_labels: {job: cluster, severity: critical}
+            exp_annotations: {summary: "5 stripes are degraded, and repair writes nothing."}
   - name: latency alerts follow the share of requests above each limit
     interval: 1m
     input_series:
