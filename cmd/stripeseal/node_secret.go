@@ -7,7 +7,7 @@ import (
 
 // nodeSecretFlags connects with the permissions of a node, which nodes accept even if they cannot check for revocations.
 type nodeSecretFlags struct {
-	Authority string `xor:"connection" type:"path" placeholder:"DIR" help:"While half of the nodes are down: use the node secret of the authority in DIR."`
+	Authority string `xor:"connection" type:"path" placeholder:"DIR" help:"While over half of the nodes are down: use the node secret of the authority in DIR."`
 	Config    string `xor:"connection" type:"path" placeholder:"FILE" help:"Instead, use that of a node's configuration."`
 }
 

@@ -18,7 +18,7 @@ type rebalanceCommand struct {
 }
 
 func (c *rebalanceCommand) Help() string {
-	return "The work continues in the cluster after the command has returned, and status shows its progress. It is outside the write budget."
+	return "The work continues in the cluster after the command has returned, and status shows its progress. The write budget never holds it back, but it spends that budget, which delays compaction."
 }
 
 func (c *rebalanceCommand) Run(ctx context.Context) error {
