@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
@@ -19,7 +20,13 @@ type importedSlides struct {
 }
 
 // tileCounts has the tiles that the cluster counts in each directory, without its own marker.
-type tileCounts map[string]int64
+type tileCounts map[string]directoryCount
+
+type directoryCount struct {
+	tileCount int64
+	// hasObject means that the directory's own key, which ends in a slash, is among the tiles.
+	hasObject bool
+}
 
 // AddKey is as in tile.SlideSet.
 func (s *importedSlides) AddKey(prefix, key string) {
@@ -32,17 +39,32 @@ func (s *importedSlides) AddKey(prefix, key string) {
 func (c tileCounts) countKey(key string) {
 	directory, _ := path.Split(key)
 	if !tile.IsCompletionMarker(key) {
-		c[directory]++
+		c[directory] = directoryCount{c[directory].tileCount + 1, c[directory].hasObject || key == directory}
 	}
 	for tile.GetLocalityPrefix(directory) != directory {
 		directory, _ = path.Split(directory[:len(directory)-1])
-		c[directory]++
+		c[directory] = directoryCount{c[directory].tileCount + 1, c[directory].hasObject}
 	}
 }
 
-func (c tileCounts) checkCount(slide string, state client.SlideState) error {
-	if state.TileCount != c[slide] {
-		return fmt.Errorf("the slide has %d stored tiles, but %d were imported", state.TileCount, c[slide])
+// checkCount follows the read of state. It accepts the directory objects that a mount or an S3 browser has added.
+func (c tileCounts) checkCount(ctx context.Context, store Store, bucket, slide string, state client.SlideState) error {
+	otherCount := state.TileCount - c[slide].tileCount
+	if otherCount > 0 {
+		var keys []string
+		for directory, count := range c {
+			if !count.hasObject && strings.HasPrefix(directory, slide) && tile.GetLocalityPrefix(directory) == tile.GetLocalityPrefix(slide) {
+				keys = append(keys, directory)
+			}
+		}
+		for _, result := range store.GetBatch(ctx, bucket, keys) {
+			if result.Err == nil && result.Info.Size == 0 {
+				otherCount--
+			}
+		}
+	}
+	if otherCount != 0 {
+		return fmt.Errorf("the slide has %d stored tiles, but %d were imported", state.TileCount, c[slide].tileCount)
 	}
 	return nil
 }
@@ -96,7 +118,7 @@ func (s *importedSlides) putMarkers(ctx context.Context, store Store, bucket str
 	var verified []client.Tile
 	var indexes []int
 	for index, state := range states {
-		if results[index].Err = s.checkCount(slides[index], state); results[index].Err != nil {
+		if results[index].Err = s.checkCount(ctx, store, bucket, slides[index], state); results[index].Err != nil {
 			continue
 		}
 		verified = append(verified, client.Tile{Key: markers[index].Key, Condition: client.Condition{IfSlideVersion: state.Version}})
@@ -120,7 +142,7 @@ func (i *importer) verifyMarkers(ctx context.Context, slides []string) (files []
 		return nil, fmt.Errorf("read the states of slides: %w", err)
 	}
 	for index, slide := range slides {
-		file, count := i.markers.markers[slide], i.tileCounts[names[index]]
+		file, count := i.markers.markers[slide], i.tileCounts[names[index]].tileCount
 		var failure error
 		switch {
 		case i.markers.hasFailure(slide):
@@ -129,7 +151,7 @@ func (i *importer) verifyMarkers(ctx context.Context, slides []string) (files []
 		case file.record != nil && file.record.TileCount > count:
 			failure = fmt.Errorf("the slide was exported with %d tiles, but has %d files", file.record.TileCount, count)
 		case err == nil && states[index].TileCount != unknownTileCount:
-			failure, file.condition.IfSlideVersion = i.tileCounts.checkCount(names[index], states[index]), states[index].Version
+			failure, file.condition.IfSlideVersion = i.tileCounts.checkCount(ctx, i.store, i.destination.Bucket, names[index], states[index]), states[index].Version
 		}
 		if failure != nil {
 			i.AddProgress(1, 0, 0)

@@ -112,6 +112,8 @@ func testExportKeepsStates(p *sitePair) {
 	directory, location := p.t.TempDir(), Location{Bucket: p.bucket}
 	_, err := Export(p.t.Context(), store, location, directory, recordFailures(map[string]string{}))
 	requireNoError(p.t, err)
+	requireNoError(p.t, p.backup.store.CreateBucket(p.t.Context(), p.bucket))
+	p.putTiles(p.backup, "", "whole/", "whole/9/") // Directory objects are no other specimen.
 	summary, err := Import(p.t.Context(), p.backup.store, directory, location, recordFailures(map[string]string{}))
 	if requireNoError(p.t, err); summary.CopiedCount != 14 {
 		p.t.Fatalf("the import's summary is %+v, expected 11 tiles and 3 markers", summary)

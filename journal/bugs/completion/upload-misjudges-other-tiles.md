@@ -7,7 +7,7 @@ Conversely, two Zarr groups with arrays of different names were mixed with exit 
 
 **Cause.** Every surplus was a refusal unless the directory was known to be shared, and the count leaves out named subdirectories.
 
-**Fix.** A surplus is first reduced by the directory objects and system files that exist. The rest is a refusal only for a described layout or a DICOM series; any other directory only loses its marker.
+**Fix.** A surplus is first reduced by the directory objects and system files that exist; `import` does so for directory objects. The rest is a refusal only for a described layout or a DICOM series; any other directory only loses its marker.
 For Zarr and VSI, the gateway counts the stored subdirectories that are not local, before and after the files are sent. A repetition of a finished upload skips that, because jobs add `labels/`.
 
 **Cost.** Two more requests for each new Zarr or VSI slide, with a listing for each group. Only the first 1,000 directories, breadth first, are checked.
