@@ -213,7 +213,7 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3client.Entr
 		switch {
 		case result.Err == nil:
 			existing, planned.condition = &result.Info, client.Condition{IfMD5: new(result.Info.MD5)}
-			planned.replacedAt = existing.ModifiedAt
+			planned.replacedAt, planned.hasContent = existing.ModifiedAt, hasContent(existing, planned.listed)
 		case planned.key == "" && planned.listed.Size == 0:
 			counts.CurrentCount++ // The root of a bucket has no directory marker.
 			continue

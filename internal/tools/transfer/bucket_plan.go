@@ -51,6 +51,8 @@ type objectCopy struct {
 	// hasOtherAttributes is the result of compareFutureAttributes.
 	hasOtherAttributes bool
 	completesNoSlide   bool
+	// hasContent means that the destination has the content already, with another time or other attributes.
+	hasContent bool
 }
 
 func (c *objectCopy) getModifiedAt() time.Time {

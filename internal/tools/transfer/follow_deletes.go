@@ -39,25 +39,55 @@ func (r *round) deleteRanges(ctx context.Context, ranges []tile.SlideRange, list
 	if !r.mayDelete() || r.isListing {
 		return nil
 	}
-	var mutex sync.Mutex
-	var group []string
-	err := visitRanges(ctx, r.importer.listDestinationRanges, slices.Clone(ranges), func(ctx context.Context, ranges []tile.SlideRange, page protocol.SlideRangePage) error {
-		keys, err := r.importer.findAbsentKeys(ctx, ranges, page, listed)
-		mutex.Lock()
-		defer mutex.Unlock()
-		for group = append(group, keys...); err == nil && len(group) >= deleteGroupSize; group = group[deleteGroupSize:] {
-			err = r.deleteGroup(ctx, group[:deleteGroupSize])
-		}
-		return err
-	})
-	if err == nil && len(group) > 0 {
-		err = r.deleteGroup(ctx, group)
-	}
+	err := r.deleteAbsentKeys(ctx, ranges, listed)
 	if reason, isSuspension := errors.AsType[suspension](err); isSuspension {
 		r.suspendDeletes(string(reason))
 		return nil
 	}
 	return err
+}
+
+// deleteAbsentKeys counts all its deletes before the first, so that it sends none of a mass delete. It lists the ranges
+// again unless they fit one group.
+func (r *round) deleteAbsentKeys(ctx context.Context, ranges []tile.SlideRange, listed keySet) error {
+	var group []string
+	count := 0
+	err := r.visitAbsentKeys(ctx, ranges, listed, func(_ context.Context, keys []string) error {
+		if count += len(keys); count <= deleteGroupSize {
+			group = append(group, keys...)
+		}
+		return nil
+	})
+	if err == nil && count > deleteGroupSize && (r.scan == nil || !r.scan.IsConfirmed) {
+		err = r.checkDeletes(ctx, int64(count))
+	}
+	if err == nil && count > deleteGroupSize {
+		group = nil
+		err = r.visitAbsentKeys(ctx, ranges, listed, func(ctx context.Context, keys []string) (err error) {
+			for group = append(group, keys...); err == nil && len(group) >= deleteGroupSize; group = group[deleteGroupSize:] {
+				err = r.deleteGroup(ctx, group[:deleteGroupSize])
+			}
+			return err
+		})
+	}
+	if err == nil && len(group) > 0 {
+		err = r.deleteGroup(ctx, group)
+	}
+	return err
+}
+
+// visitAbsentKeys calls visit for the destination's keys in ranges that a listing of the source lacks, one call at a time.
+func (r *round) visitAbsentKeys(ctx context.Context, ranges []tile.SlideRange, listed keySet, visit func(context.Context, []string) error) error {
+	var mutex sync.Mutex
+	return visitRanges(ctx, r.importer.listDestinationRanges, slices.Clone(ranges), func(ctx context.Context, ranges []tile.SlideRange, page protocol.SlideRangePage) error {
+		keys, err := r.importer.findAbsentKeys(ctx, ranges, page, listed)
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		return visit(ctx, keys)
+	})
 }
 
 // deleteGroup takes keys that a listing of the source lacks. A slide loses its marker before its tiles.
@@ -202,7 +232,7 @@ func (r *round) deleteKeys(ctx context.Context, keys []string) error {
 		})
 	}
 	err := deletes.Wait()
-	r.subtractDeletes(max(int64(countedCount)-possibleCount.Load(), 0))
+	r.addDeletes(min(possibleCount.Load()-int64(countedCount), 0))
 	return err
 }
 

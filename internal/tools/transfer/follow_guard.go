@@ -76,11 +76,23 @@ func (r *round) admitDeletes(ctx context.Context, count int64) error {
 		return suspension("the source was empty at " + formatNow())
 	} else if count == 0 {
 		return nil
+	} else if err := r.checkDeletes(ctx, count); err != nil {
+		return err
 	}
+	r.addDeletes(count)
+	err := r.saveProgress(ctx)
+	if err != nil {
+		r.addDeletes(-count)
+	}
+	return err
+}
+
+// checkDeletes returns a suspension if count more deletes would be a mass delete.
+func (r *round) checkDeletes(ctx context.Context, count int64) error {
 	window := deleteWindow(r.progress.DeleteCounts).slideTo(time.Now())
 	present := &window[len(window)-1]
-	present.DeletedCount += count
 	deletedCount, peakCount := window.getTotals()
+	r.progress.DeleteCounts, deletedCount = window, deletedCount+count
 	r.deletedAtLastCount = min(r.deletedAtLastCount, deletedCount)
 	mayMatter := deletedCount > max(peakCount, r.minSuspendedCount)/countFactor
 	if mayMatter && (deletedCount >= 2*r.deletedAtLastCount || r.isMassDelete(deletedCount, peakCount)) {
@@ -93,18 +105,13 @@ func (r *round) admitDeletes(ctx context.Context, count int64) error {
 	if r.isMassDelete(deletedCount, peakCount) {
 		return suspension(fmt.Sprintf("the source had lost over half of %d tiles within a day at %s", peakCount, formatNow()))
 	}
-	r.progress.DeleteCounts = window
-	err := r.saveProgress(ctx)
-	if err != nil {
-		r.subtractDeletes(count)
-	}
-	return err
+	return nil
 }
 
-// subtractDeletes takes some of the deletes of the last admitDeletes.
-func (r *round) subtractDeletes(count int64) {
-	if count > 0 {
-		r.progress.DeleteCounts[len(r.progress.DeleteCounts)-1].DeletedCount -= count
+// addDeletes follows checkDeletes. A negative count takes deletes back.
+func (r *round) addDeletes(count int64) {
+	if count != 0 {
+		r.progress.DeleteCounts[len(r.progress.DeleteCounts)-1].DeletedCount += count
 	}
 }
 

@@ -313,3 +313,34 @@ func testGuardCountsEachTileOnce(p *sitePair) {
 		}
 	}
 }
+
+func testMassDeleteOfOneRoundSendsNothing(p *sitePair) {
+	configure := func(job *Follow) { job.minSuspendedCount = deleteGroupSize + 1 }
+	keys := formatKeys("deleted/%d", deleteGroupSize+1000)
+	p.putTiles(p.main, "", append(keys, "kept/1")...)
+	p.copyOnce(configure)
+	p.deletePrefix("deleted/")
+	p.copyOnce(configure)
+	if count, suspension := len(p.listVersions(p.backup, "deleted/")), p.getBackup().Suspension; count != len(keys) || suspension == "" {
+		p.t.Fatalf("the backup has kept %d of %d tiles with the suspension %q, expected all and one", count, len(keys), suspension)
+	}
+	p.resetBackup()
+	p.startFollower(configure)
+	p.requireMirror()
+}
+
+// The record is that of a follower of version 3.0, which has dropped a denied delete.
+func testEarlierRecordIsScanned(p *sitePair) {
+	p.putTiles(p.main, "first", "a/1")
+	p.copyOnce(nil)
+	p.putTiles(p.backup, "deleted", "b/1")
+	name := clustermap.FollowerName{Bucket: p.bucket, Partition: 1, PartitionCount: 1}
+	request := protocol.FollowerRequest{Follower: clustermap.Follower{FollowerName: name, Source: p.bucket + "/", Owner: "test"}, IsClaim: true}
+	stored, err := p.backup.store.UpdateFollower(p.t.Context(), request)
+	requireNoError(p.t, err)
+	request.IsClaim, request.Follower.Sequence, request.Follower.Progress = false, 1, clustermap.FollowerProgress{Cursor: stored.Progress.Cursor, Deletes: true}
+	_, err = p.backup.store.UpdateFollower(p.t.Context(), request)
+	requireNoError(p.t, err)
+	p.startFollower(nil)
+	p.requireMirror()
+}

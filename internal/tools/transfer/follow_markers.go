@@ -85,7 +85,9 @@ func (r *round) areRangesCopied(ctx context.Context, ranges []tile.SlideRange) (
 			return false, err
 		}
 		entries = slices.DeleteFunc(entries, func(entry s3client.Entry) bool { return tile.IsCompletionMarker(entry.Key) })
-		if copies, err := r.importer.planCopies(ctx, entries); err != nil || len(copies) > 0 {
+		// Under a hold or a retention, the copy of an equal put keeps its time for good.
+		copies, err := r.importer.planCopies(ctx, entries)
+		if err != nil || slices.ContainsFunc(copies, func(planned objectCopy) bool { return !planned.hasContent }) {
 			return false, err
 		}
 	}

@@ -115,7 +115,9 @@ func (s *pendingSet) recordRound(finished *round, start *checkpoint, duration ti
 			pending.since = start
 		}
 		pending.cause, pending.retryAt = cause, now.Add(time.Duration(min(pending.attemptCount, maxRetryDelayFactor))*duration)
-		pending.attemptCount++
+		if pending.attemptCount++; pending.attemptCount == minReportedAttemptCount && errors.Is(cause, errWaiting) {
+			finished.Logger.Warn("a tile was not copied", "key", key, "error", cause)
+		}
 		s.keys[key] = pending
 	}
 	if finished.overflowCount > 0 {

@@ -113,25 +113,43 @@ func testRenameDuringARound(p *sitePair) {
 	}
 }
 
-// The slide is in the first partition, and its part in the second.
-func testPartitionsShareASlide(p *sitePair) {
+// findSharedSlide returns a slide of the first of two partitions, whose part is in the second.
+func findSharedSlide(slideFormat, partFormat string) (slide, part string) {
 	first := protocol.ChangeFilter{PartitionCount: 2}
+	for number := 0; slide == "" || !first.IsInPartition(slide) || first.IsInPartition(part); number++ {
+		slide, part = fmt.Sprintf(slideFormat, number), fmt.Sprintf(partFormat, number)
+	}
+	return slide, part
+}
+
+func (p *sitePair) startOneOfTwo(index int) runningFollower {
+	return p.startFollower(func(job *Follow) { job.Partition = Partition{Index: index, Count: 2} })
+}
+
+func testEqualPutOfAnotherPartition(p *sitePair) {
+	slide, descriptor := findSharedSlide("d%d/S_files/", "d%d/S.dzi")
+	p.putTiles(p.main, "content", slide+"0/0", descriptor)
+	p.startOneOfTwo(0)
+	p.startOneOfTwo(1)
+	p.waitUntilCurrent()
+	requireNoError(p.t, p.backup.store.SetLegalHolds(p.t.Context(), p.bucket, client.LegalHold{Name: "case", Reason: "test"}))
+	p.putTiles(p.main, "content", descriptor)
+	p.putTiles(p.main, "", slide+"_SUCCESS")
+	p.waitUntilCurrent()
+	p.requireComplete(slide)
+}
+
+func testPartitionsShareASlide(p *sitePair) {
 	for _, formats := range [][2]string{{"z%d.zarr/", "z%d.zarr/labels/0"}, {"d%d/S_files/", "d%d/S.dzi"}} {
-		var slide, part string
-		for number := 0; slide == "" || !first.IsInPartition(slide) || first.IsInPartition(part); number++ {
-			slide, part = fmt.Sprintf(formats[0], number), fmt.Sprintf(formats[1], number)
-		}
-		startPartition := func(index int) runningFollower {
-			return p.startFollower(func(job *Follow) { job.Partition = Partition{Index: index, Count: 2} })
-		}
+		slide, part := findSharedSlide(formats[0], formats[1])
 		p.putTiles(p.main, "content", slide+"0/0", part)
 		p.putTiles(p.main, "", slide+"_SUCCESS")
-		running := startPartition(0)
+		running := p.startOneOfTwo(0)
 		p.waitForBackup("the marker waits", func(backup status.Backup) bool { return backup.FailedTileCount > 0 })
 		if stored := p.listVersions(p.backup, ""); stored[part] != "" || stored[slide+"_SUCCESS"] != "" {
 			p.t.Fatalf("the first partition has written %q, expected neither %q nor the marker", stored, part)
 		}
-		second := startPartition(1)
+		second := p.startOneOfTwo(1)
 		p.requireMirror()
 		requireNoError(p.t, running.stop())
 		p.deleteTiles(slide + "_SUCCESS")

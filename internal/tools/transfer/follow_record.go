@@ -107,10 +107,11 @@ func (f *follower) loadProgress(stored clustermap.FollowerProgress, presentCurso
 			return err
 		}
 	}
-	// The source may have deleted tiles of the destination while no process observed that.
+	// The source may have deleted tiles of the destination while no process observed that. A follower of an earlier
+	// release, which stores no origins, has also dropped the deletes that were denied.
 	if !f.Deletes {
 		f.progress.DeleteScans, f.progress.ProtectedDirectories = nil, nil
-	} else if hasTiles && (stored.Cursor == "" || !stored.Deletes) {
+	} else if hasTiles && (stored.Cursor == "" || !stored.Deletes || len(stored.Origins) == 0 && len(stored.DeleteScans) == 0) {
 		f.requestDeleteScan(f.SourceLocation.Prefix, !stored.Deletes)
 	}
 	return nil

@@ -41,6 +41,7 @@ var followTests = map[string]func(*sitePair){
 	"recovered": testSourceIsReplacedAfterARecovery, "numbered": testNumberedDirectoriesUnderAPrefix, "imported": testImportedTilesAreCurrent,
 	"states": testImportKeepsStates, "mixed": testImportCompletesNoMixedSlide, "export": testExportKeepsStates, "retained-states": testStatesUnderARetention,
 	"late-claim": testLateClaimOfFormerProcess, "known-rename": testKnownBugRenameAcrossPartitions, "known-lock": testKnownBugLateMetadataUnderALock,
+	"whole-round": testMassDeleteOfOneRoundSendsNothing, "equal-put": testEqualPutOfAnotherPartition, "upgraded": testEarlierRecordIsScanned,
 	"count": testGuardCountsEachTileOnce, "directory": testDirectoryImportCompletesNoMixedSlide, "late-write": testLateWriteOfFormerOwner, "audit": testFollowerActsAreAudited, "late-metadata": testLateMetadataUnderARetention, "late-change": testSlideChangesDuringItsRound, "multipart": testMultipartObjectUnderARetention,
 	"release": testDeleteWaitsForItsRelease, "suspended": testSuspensionCopiesRevocations,
 }
