@@ -243,6 +243,9 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 			Age: age, IsLoadStopped: c.node.Budget.isLoadStopped(),
 		}
 		usage.TurnoverBytes, usage.TurnoverBalance = totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
+		if status.OverwrittenIndex > c.retention.getCheckpointedIndex() || status.VacatedIndex > c.retention.getCheckpointedIndex() {
+			usage.WaitingBytes = c.retention.sumUnreferencedBytes()
+		}
 		plan.allowance = c.budget.GetAllowance(usage)
 	}
 	// The records of blocks are too large for their count to show the garbage in the chain.

@@ -20,7 +20,7 @@ func (c *Checkpointer) mayExceedAllowance(status state.CheckpointStatus, isFreeU
 	}
 	waitingBytes, liveBytes := c.retention.sumUnreferencedBytes(), c.state.GetTotals().LiveBytes
 	isLoadStopped := c.node.Budget.isLoadStopped()
-	if waitingBytes > liveBytes && (isLoadStopped || c.budget.IsRunJustified(c.requiredBytes, waitingBytes)) {
+	if waitingBytes > liveBytes && (isLoadStopped || c.budget.ExceedsSpaceBound(waitingBytes)) {
 		return true
 	}
 	// The frees after a split need a base of this shard and of each child.

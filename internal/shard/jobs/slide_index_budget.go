@@ -50,6 +50,8 @@ func (x *SlideIndexer) chargeTables(cost, tileBytes int64) bool {
 		turnoverBytes, balance := totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
 		budgetBytes = balance - turnoverBytes*optionalMarginPercent/100 - x.checkpoints.getRequiredBytes() -
 			maxBacklogCost*x.state.GetSegments().GetTotals().BacklogBytes
+	} else if x.retention.isTileSegmentWaiting() {
+		budgetBytes -= x.checkpoints.getRequiredBytes()
 	}
 	if !x.node.SlideIndex.IsUnbudgeted && cost > max(firstBytes/cheapTableDivisor, budgetBytes) {
 		return false

@@ -3,6 +3,7 @@ package simtest
 import (
 	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
+	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -22,6 +24,11 @@ type steadyMix struct {
 	labelSize      int
 	undeletePeriod time.Duration
 	roundTime      time.Duration
+	// deleteRoundCount, unless 0, is the number of rounds in which a slide is deleted by its keys.
+	deleteRoundCount int
+	isSplit          bool
+	// allowsBursts checks the amplification of all time instead of each turnover's, if the records are large.
+	allowsBursts bool
 }
 
 func (r *trial) makeRandomMetadata(size int) client.Attributes {
@@ -62,9 +69,16 @@ func (r *trial) runMixRound(mix steadyMix, round int) {
 	if mix.rescanInterval > 0 && round%mix.rescanInterval == 0 && round >= mix.slideCount/2 {
 		putSlide(round - mix.slideCount/2)
 	}
-	if round >= mix.slideCount {
+	if round >= mix.slideCount && mix.deleteRoundCount == 0 {
 		r.deleteSlideDirectory(fmt.Sprint("slide-", round-mix.slideCount))
 	}
+	var keys []string
+	for step := 0; step < mix.deleteRoundCount && step <= round-mix.slideCount; step++ {
+		for index := step; index < mix.tileCount; index += mix.deleteRoundCount {
+			keys = append(keys, getMixKey(round-mix.slideCount-step, index))
+		}
+	}
+	r.deleteKeyBatch(keys)
 	for slide := max(round-mix.slideCount+1, 0); slide < round && mix.labelSize > 0; slide++ {
 		for index := range mix.tileCount {
 			r.Require(getError(r.observer.client.SetAttributes(background, simcluster.Bucket, getMixKey(slide, index), r.makeRandomMetadata(mix.labelSize), client.Condition{})))
@@ -77,18 +91,27 @@ func (r *trial) setMixUndeletePeriod(period time.Duration) {
 	r.Require(r.observer.client.SetBucketSettings(background, simcluster.Bucket, client.BucketSettings{UndeletePeriod: &period}))
 }
 
-// checkSteadyMix requires at most 2.0x in each turnover after the first, and no dead bytes once the load has stopped.
-func checkSteadyMix(t *testing.T, seed uint64, chooseMix func(r *trial) steadyMix) {
+// checkSteadyMix requires at most 2.0x in each turnover after the first, and few dead bytes once the load has stopped.
+func checkSteadyMix(t *testing.T, seed uint64, mix steadyMix) {
 	const reclaimTime, turnoverCount = 40 * time.Second, 3
 	settings := clustermap.Settings{ReclaimTime: reclaimTime, SlideIndexDelay: time.Second, ChunkSize: 128 << 10}
-	runTrial(t, simcluster.Options{Seed: seed, NodeCount: 5, ShardCount: 1, Settings: settings}, func(r *trial) {
-		mix := chooseMix(r)
+	options := simcluster.Options{Seed: seed, NodeCount: 5, ShardCount: 1, Settings: settings}
+	if mix.isSplit {
+		options.Configure = func(config *node.Config) { config.SplitTileCount = int64(mix.slideCount*mix.tileCount) * 3 / 4 }
+	}
+	runTrial(t, options, func(r *trial) {
 		t.Logf("%+v", mix)
 		if mix.undeletePeriod > 0 {
 			r.setMixUndeletePeriod(mix.undeletePeriod)
 		}
+		// A checkpoint of large records exceeds the budget of any one turnover, so only that of all time can hold.
+		retainedLabelCount := int(mix.undeletePeriod / mix.roundTime)
+		hasLargeRecords := max(mix.metadataSize, mix.labelSize*(1+retainedLabelCount))+30 > mix.tileSize/8
+		before := r.GetStatus()
 		for turnover := range turnoverCount {
-			before := r.GetStatus()
+			if !hasLargeRecords || !mix.allowsBursts {
+				before = r.GetStatus()
+			}
 			for round := range mix.slideCount {
 				r.runMixRound(mix, turnover*mix.slideCount+round)
 			}
@@ -97,7 +120,8 @@ func checkSteadyMix(t *testing.T, seed uint64, chooseMix func(r *trial) steadyMi
 			}
 		}
 		r.Sleep(mix.undeletePeriod + reclaimTime)
-		if current := r.GetStatus(); current.DeadBytes > current.LiveBytes/10 {
+		// The last slides are partly deleted, and compaction waits for the checkpoints of large records.
+		if current := r.GetStatus(); current.DeadBytes > current.LiveBytes || !hasLargeRecords && current.DeadBytes > current.LiveBytes/6 {
 			r.Fatalf("%d bytes are dead beside %d live bytes, one reclaim time after the load", current.DeadBytes, current.LiveBytes)
 		}
 	})
@@ -105,32 +129,35 @@ func checkSteadyMix(t *testing.T, seed uint64, chooseMix func(r *trial) steadyMi
 
 func TestRelabeledSlidesStayWithinTheAmplificationLimit(t *testing.T) {
 	t.Parallel()
-	checkSteadyMix(t, 0, func(*trial) steadyMix {
-		return steadyMix{slideCount: 12, tileCount: 40, tileSize: 24_000, labelSize: 380, roundTime: 5 * time.Second}
-	})
+	checkSteadyMix(t, 0, steadyMix{slideCount: 12, tileCount: 40, tileSize: 24_000, labelSize: 380, roundTime: 5 * time.Second})
 }
 
 func TestRescansWithLargeMetadataStayWithinTheAmplificationLimit(t *testing.T) {
 	t.Parallel()
-	checkSteadyMix(t, 0, func(*trial) steadyMix {
-		return steadyMix{slideCount: 12, tileCount: 200, tileSize: 6000, metadataSize: 2000, rescanInterval: 4, roundTime: 3 * time.Second}
+	checkSteadyMix(t, 0, steadyMix{slideCount: 12, tileCount: 200, tileSize: 6000, metadataSize: 2000, rescanInterval: 4, roundTime: 3 * time.Second})
+}
+
+// The records are a third of their tiles' size, so the checkpoint that frees a turnover of dead tiles exceeds a turnover's budget.
+func TestKnownBugCheckpointOfLargeRecordsExceedsTheLimitOfOneTurnover(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `amplification is [\d.]+x, expected at most 2.0x`, func(t *testing.T) {
+		checkSteadyMix(t, 0, steadyMix{slideCount: 6, tileCount: 100, tileSize: 6000, metadataSize: 2000, rescanInterval: 1, roundTime: 4 * time.Second})
 	})
 }
 
 func TestRandomSteadyMixesStayWithinTheAmplificationLimit(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, 1, 3, func(t *testing.T, seed uint64) {
-		checkSteadyMix(t, seed, func(r *trial) steadyMix {
-			choose := func(values ...int) int { return values[r.random.IntN(len(values))] }
-			mix := steadyMix{
-				slideCount: 10, tileSize: choose(1000, 6000, 24_000), metadataSize: choose(0, 100, 2000), rescanInterval: choose(0, 2, 4),
-				undeletePeriod: time.Duration(choose(0, 8)) * time.Second, roundTime: 4 * time.Second,
-			}
-			if mix.tileCount = 1_200_000 / mix.tileSize; mix.tileCount <= 50 {
-				mix.labelSize = choose(0, 300, 2000)
-			}
-			return mix
-		})
+		random := rand.New(rand.NewPCG(seed, 0))
+		mix := steadyMix{
+			slideCount: 10, tileSize: choose(random, 300, 1000, 6000, 24_000), metadataSize: choose(random, 0, 0, 100, 2000),
+			rescanInterval: choose(random, 0, 2, 4), undeletePeriod: choose(random, 0, 8*time.Second), roundTime: 4 * time.Second,
+			deleteRoundCount: choose(random, 0, 1, 4), isSplit: random.IntN(3) == 0, allowsBursts: true,
+		}
+		if mix.tileCount = min(1_200_000/mix.tileSize, 1500); mix.tileCount <= 50 {
+			mix.labelSize = choose(random, 0, 380, 2000)
+		}
+		checkSteadyMix(t, seed, mix)
 	})
 }
 
@@ -158,12 +185,16 @@ func TestChildOfASplitReclaimsAfterALargeDelete(t *testing.T) {
 	})
 }
 
+func (r *trial) deleteKeyBatch(keys []string) {
+	for _, result := range r.observer.client.DeleteBatch(background, simcluster.Bucket, keys) {
+		r.Require(result.Err)
+	}
+}
+
 func (r *trial) deleteKeysPaced(keys []string, duration time.Duration) {
 	const batchCount = 30
 	for batch := range batchCount {
-		for _, result := range r.observer.client.DeleteBatch(background, simcluster.Bucket, keys[batch*len(keys)/batchCount:(batch+1)*len(keys)/batchCount]) {
-			r.Require(result.Err)
-		}
+		r.deleteKeyBatch(keys[batch*len(keys)/batchCount : (batch+1)*len(keys)/batchCount])
 		r.Sleep(duration / batchCount)
 	}
 }

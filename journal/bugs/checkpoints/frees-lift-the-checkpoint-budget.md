@@ -3,10 +3,14 @@
 - **Found by:** a tester, a model.
 - **Showed as:** 2.22x in a steady load of 6 KB tiles with 2 KB of metadata, of which every fourth slide was written again.
 - **Cause:** once one overwritten segment had waited T/2, the next run ignored its allowance. That run has all changed records of the shard. Any other waiting free did the same at once.
-- **Fix:** one rule, `mayExceedAllowance`. Under load a free waits for the allowance, until the space to free exceeds the live bytes and has earned the run's cost, or is the dead share of a self-paying segment.
+- **Fix:** one rule, `mayExceedAllowance`. Under load a free waits for the allowance, until the space to free is the dead share of a self-paying segment.
+  Once it exceeds the live bytes, the allowance includes the unspent earnings of earlier turnovers.
   Purges, nearly full disks and a stopped load lift the allowance as before.
+- **Failed on the way:** lifting the allowance once the dead tiles had earned the run's last measured size. That size was stale, and a random mix wrote 2.92x. Listing tables also spent those earnings.
 - **Rejected:** a run of only the overwritten keys. A checkpoint is the state at one log index, which recovery relies on.
 - **Result:** 1.68x on real processes. In the simulation, 2.14x before and 1.67x after.
 - **Cost:** with such large attributes, overwritten segments outlast T under load, and checkpoints lag as they already did without overwrites: the measured load wrote none in two turnovers.
 - **Not covered:** an overwritten large object still forces a run after T/2, because its pieces are in other shards and nothing bounds their space. So does the end of a load.
-- **Test:** `TestRescansWithLargeMetadataStayWithinTheAmplificationLimit`. `TestRandomSteadyMixesStayWithinTheAmplificationLimit` draws sizes, attributes, rescans, labels and undelete periods, but no splits.
+  A run that costs more than a turnover earns takes its turnover past 2.0x (`TestKnownBugCheckpointOfLargeRecordsExceedsTheLimitOfOneTurnover`). Only checkpoints of part of a shard could avoid that.
+- **Test:** `TestRescansWithLargeMetadataStayWithinTheAmplificationLimit`. `TestRandomSteadyMixesStayWithinTheAmplificationLimit` draws sizes, attributes, rescans, labels, deletes by key, undelete periods and splits.
+  It checks each turnover, or all time if the records exceed an eighth of their tiles.
