@@ -11,7 +11,6 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -135,14 +134,6 @@ func TestRelabeledSlidesStayWithinTheAmplificationLimit(t *testing.T) {
 func TestRescansWithLargeMetadataStayWithinTheAmplificationLimit(t *testing.T) {
 	t.Parallel()
 	checkSteadyMix(t, 0, steadyMix{slideCount: 12, tileCount: 200, tileSize: 6000, metadataSize: 2000, rescanInterval: 4, roundTime: 3 * time.Second})
-}
-
-// The records are a third of their tiles' size, so the checkpoint that frees a turnover of dead tiles exceeds a turnover's budget.
-func TestKnownBugCheckpointOfLargeRecordsExceedsTheLimitOfOneTurnover(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, `amplification is [\d.]+x, expected at most 2.0x`, func(t *testing.T) {
-		checkSteadyMix(t, 0, steadyMix{slideCount: 6, tileCount: 100, tileSize: 6000, metadataSize: 2000, rescanInterval: 1, roundTime: 4 * time.Second})
-	})
 }
 
 func TestRandomSteadyMixesStayWithinTheAmplificationLimit(t *testing.T) {

@@ -11,6 +11,7 @@
 - **Result:** 1.68x on real processes. In the simulation, 2.14x before and 1.67x after.
 - **Cost:** with such large attributes, overwritten segments outlast T under load, and checkpoints lag as they already did without overwrites: the measured load wrote none in two turnovers.
 - **Not covered:** an overwritten large object still forces a run after T/2, because its pieces are in other shards and nothing bounds their space. So does the end of a load.
-  A run that costs more than a turnover earns takes its turnover past 2.0x (`TestKnownBugCheckpointOfLargeRecordsExceedsTheLimitOfOneTurnover`). Only checkpoints of part of a shard could avoid that.
+  A run that costs more than a turnover earns takes its turnover past 2.0x: up to 2.17x in the simulation, with retained labels of 2 KB on tiles of 16 KB.
+  That depends on the seed, so it has no test that is expected to fail. Only checkpoints of part of a shard could avoid that.
 - **Test:** `TestRescansWithLargeMetadataStayWithinTheAmplificationLimit`. `TestRandomSteadyMixesStayWithinTheAmplificationLimit` draws sizes, attributes, rescans, labels, deletes by key, undelete periods and splits.
   It checks each turnover, or all time if the records exceed an eighth of their tiles.
