@@ -13,6 +13,7 @@ import socketserver
 import subprocess
 import sys
 import threading
+import time
 import urllib.parse
 from collections.abc import Callable
 from pathlib import Path
@@ -36,7 +37,7 @@ client.upload_file(path, bucket, key) if operation == "put" else client.delete_o
 """
 # Each worker inherits the generator of invocation IDs.
 PYARROW_SCRIPT = """
-import multiprocessing, os, pyarrow.fs, sys
+import multiprocessing, os, pyarrow.fs, sys, time
 operations, bucket, key, path = sys.argv[1:]
 def connect():
     return pyarrow.fs.S3FileSystem(endpoint_override=os.environ["AWS_ENDPOINT_URL"], allow_delayed_open=True)
@@ -51,6 +52,7 @@ for operation in operations.split(","):
     worker.start()
     worker.join()
     assert worker.exitcode == 0
+    time.sleep(1)  # Equal calls in one second may get 500.
 """
 
 
@@ -136,6 +138,8 @@ def check_second_call(client: str, operation: str) -> None:
     for _ in range(2):
         write_tile(key, None if operation == "put" else LATER_CONTENT)
         result = run_client(client, operation, key, ENDPOINT)
+        if client != "boto3" and "outcome of the write is unknown" in result.stderr and result.returncode != 0:
+            result = run_client(client, operation, key, ENDPOINT)  # A new leader counts the attempts from zero.
         assert result.returncode == 0, f"{key}: {result.stderr}"
         assert read_tile(key) == expected, f"{key}: the call had no effect"
 
@@ -157,6 +161,8 @@ def check_resent_presigned_put() -> None:
             connection.request("PUT", f"{url.path}?{url.query}", CONTENT)
             if reads_response:
                 return connection.getresponse().status
+            while read_tile(key) is None:  # The first bytes of a response can precede its write.
+                time.sleep(0.01)
             select.select([connection.sock], [], [])  # A close with unread input resets the connection.
             return 0
 

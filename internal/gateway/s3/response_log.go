@@ -147,7 +147,7 @@ func (s *Server) GetSettledAge(number uint32) time.Duration {
 	}
 }
 
-// getSettledAge also reports whether the caller's acknowledgement of the response would settle it.
+// getSettledAge also reports whether the connection's next event may settle the response.
 func (l *responseLog) getSettledAge(number uint32) (age time.Duration, isInFlight bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -168,5 +168,5 @@ func (l *responseLog) getSettledAge(number uint32) (age time.Duration, isInFligh
 	if state == socketAcknowledged && response.isSent() || response.needsFailure && (state != socketClosed || response.hasOrderlyEnd()) {
 		return deliveredAge, false
 	}
-	return 0, state != socketClosed
+	return 0, true
 }
