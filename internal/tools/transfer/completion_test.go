@@ -108,7 +108,11 @@ func (s changingStore) GetBatch(ctx context.Context, bucket string, keys []strin
 func testExportKeepsStates(p *sitePair) {
 	p.putSlides(p.main, "first", "changed/", "racing/", "whole/")
 	p.deleteTiles("changed/9/0")
-	store := changingStore{p.main.store, sync.OnceFunc(func() { p.putTiles(p.main, "later", "racing/9/4"); p.putTiles(p.main, "", "racing/_SUCCESS") })}
+	store := changingStore{p.main.store, sync.OnceFunc(func() {
+		p.putTiles(p.main, "later", "racing/9/4")
+		// The second event stands for one that a new leader repeats.
+		p.putTiles(p.main, "", "racing/_SUCCESS", "whole/_SUCCESS")
+	})}
 	directory, location := p.t.TempDir(), Location{Bucket: p.bucket}
 	_, err := Export(p.t.Context(), store, location, directory, recordFailures(map[string]string{}))
 	requireNoError(p.t, err)

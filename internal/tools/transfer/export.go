@@ -43,6 +43,8 @@ type exporter struct {
 	isStale map[string]bool
 	// tileCounts has those of the slides, by the keys of their markers.
 	tileCounts map[string]int64
+	// listedCounts has the tiles that the listing has had.
+	listedCounts tileCounts
 	// lastSlides is those of the last key of invalidateMarkers.
 	lastSlides []string
 }
@@ -92,7 +94,7 @@ func ExportAndMerge(ctx context.Context, store Store, source Location, outputDir
 	}
 	markers := newMarkerQueue[exportedMarker]()
 	e := &exporter{Tracker: progress.Tracker{Observer: markers.recordFailures(observer)}, store: store, source: source, markers: markers}
-	e.isStale, e.tileCounts = map[string]bool{}, map[string]int64{}
+	e.isStale, e.tileCounts, e.listedCounts = map[string]bool{}, map[string]int64{}, tileCounts{}
 	if err = durable.MkdirAll(outputDirectory, 0o777); err == nil {
 		e.root, err = os.OpenRoot(outputDirectory)
 	}
@@ -139,6 +141,7 @@ type download struct {
 func (e *exporter) splitPage(tiles []client.Info, namer *fileNamer) (batches []download) {
 	byteCount := maxBatchByteCount
 	for _, listed := range tiles {
+		e.listedCounts.countKey(listed.Key)
 		file := namer.assignFile(strings.TrimPrefix(listed.Key, e.source.getParentPrefix()))
 		if slide, isMarker := tile.GetMarkedSlide(listed.Key); isMarker {
 			e.markers.markers[slide] = exportedMarker{file, listed.Size}

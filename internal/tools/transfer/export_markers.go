@@ -3,13 +3,17 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -108,19 +112,55 @@ func (e *exporter) findStaleMarkers(ctx context.Context, slides []string, start 
 			e.isStale[slide+tile.CompletionMarker] = true
 		}
 	}
-	for options := (client.ChangeOptions{Cursor: start.Cursor, Prefix: e.source.Prefix, IsSynced: true}); ; {
-		page, err := e.store.ReadChanges(ctx, e.source.Bucket, options)
-		if err != nil {
-			return err
+	mayHaveChanged, err := e.listChangedSlides(ctx, start)
+	for index := 0; err == nil && index < len(slides); index++ {
+		// The feed may repeat an earlier change.
+		if marker := slides[index] + tile.CompletionMarker; mayHaveChanged[slides[index]] && !e.isStale[marker] {
+			e.isStale[marker], err = e.differsFromFiles(ctx, slides[index], states[index])
 		}
-		for _, change := range page.Changes {
-			// The feed may repeat an earlier change.
-			if !change.IsPurge && !change.Time.Before(start.CompleteUntil) {
-				e.isStale[change.Slide+tile.CompletionMarker] = true
+	}
+	return err
+}
+
+// differsFromFiles reports whether the files of slide may be other than its tiles in state.
+func (e *exporter) differsFromFiles(ctx context.Context, slide string, state client.SlideState) (bool, error) {
+	var count int64
+	for infos, err := range listTiles(ctx, retryingLister{e.store}, e.source.Bucket, nil, []string{slide}) {
+		if err != nil {
+			return false, err
+		}
+		for _, info := range slices.DeleteFunc(infos, func(info client.Info) bool { return !isTileOfSlide(info.Key, slide) }) {
+			// An inner marker is exported later.
+			if count++; !tile.IsCompletionMarker(info.Key) && !e.hasFileOf(&info) {
+				return true, nil
 			}
 		}
-		if options.Cursor = page.Cursor; !page.HasMore {
-			return nil
+	}
+	later, err := readSlideStates(ctx, e.store, e.source.Bucket, []string{slide})
+	return err != nil || later[0] != state || count != e.listedCounts[slide].tileCount, err
+}
+
+// hasFileOf is false for an escaped file, and for a multipart object.
+func (e *exporter) hasFileOf(info *client.Info) bool {
+	file, err := e.root.OpenFile(strings.TrimPrefix(info.Key, e.source.getParentPrefix()), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	digest := md5.New()
+	_, err = io.Copy(digest, file)
+	return err == nil && [md5.Size]byte(digest.Sum(nil)) == info.MD5
+}
+
+func (e *exporter) listChangedSlides(ctx context.Context, start client.ChangePage) (map[string]bool, error) {
+	isChanged := map[string]bool{}
+	for options := (client.ChangeOptions{Cursor: start.Cursor, Prefix: e.source.Prefix, IsSynced: true}); ; {
+		page, err := e.store.ReadChanges(ctx, e.source.Bucket, options)
+		for _, change := range page.Changes {
+			isChanged[change.Slide] = true
+		}
+		if options.Cursor = page.Cursor; err != nil || !page.HasMore {
+			return isChanged, err
 		}
 	}
 }
