@@ -30,16 +30,15 @@ func (s *backlogStore) ReadChanges(ctx context.Context, _ string, options client
 	return client.ChangePage{Changes: []client.Change{{Slide: strings.Repeat("l", s.largeSize)}}, Cursor: "end"}, nil
 }
 
-func startBacklogGateway(t *testing.T, largeSize int) (*backlogStore, *testGateway) {
-	store := &backlogStore{heldLookupStore: heldLookupStore{fakeStore: newFakeStore()}, largeSize: largeSize}
+func startBacklogGateway(t *testing.T, largeSize int, maxCount int64) (*backlogStore, *testGateway) {
+	store := &backlogStore{heldLookupStore: heldLookupStore{fakeStore: newFakeStore(), maxCount: maxCount}, largeSize: largeSize}
 	store.gate, store.openGate = context.WithCancel(t.Context())
 	return store, startGateway(t, Config{Client: store, Maps: store})
 }
 
 func TestFewLargeFeedPagesAreFetchedAtATime(t *testing.T) {
 	t.Parallel()
-	store, gateway := startBacklogGateway(t, 1)
-	store.maxCount = maxChangePageCount + 1
+	store, gateway := startBacklogGateway(t, 1, maxChangePageCount+1)
 	responses := make(chan testResponse, store.maxCount)
 	for range store.maxCount {
 		socket := gateway.dial()
@@ -63,7 +62,7 @@ func TestFewLargeFeedPagesAreFetchedAtATime(t *testing.T) {
 func TestUnsentFeedPageCountsAgainstTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	const size = 32 << 20 // The sockets' buffers hold less.
-	store, gateway := startBacklogGateway(t, size)
+	store, gateway := startBacklogGateway(t, size, 0)
 	store.openGate()
 	socket := gateway.dial()
 	writeText(t, socket, gateway.formatHead(adminKey, "GET", "/tiles?changes&cursor=start"))
