@@ -35,7 +35,7 @@ type RetainedSlide = protocol.RetainedSlide
 // Restore returns the selected keys to their state at asOf, which must be within the bucket's undelete period. It needs
 // the verb admin, and a leader in every shard. It is not atomic: after an error, at least the counted keys have changed,
 // and it can be called again. A restore to a time before the call undoes it. A key that cannot get its past state stays as
-// it is, which is no error, so check RestoreCounts.CountFailures.
+// it is, which is no error, so check RestoreCounts.HasFailures.
 func (c *Client) Restore(ctx context.Context, bucket string, selection Selection, asOf time.Time) (RestoreCounts, error) {
 	run := &restoreRun{client: c, arguments: protocol.RestoreArguments{AsOf: asOf.UnixMilli(), DefersMarkers: true, AcceptsUnknown: true}}
 	err := c.visitSelection(ctx, bucket, selection, run.newSliceVisitor(run.arguments))
@@ -50,9 +50,13 @@ func (c *Client) Restore(ctx context.Context, bucket string, selection Selection
 
 // PlanRestore calls visit, one call at a time, for each key that differs from its state at asOf. It changes nothing.
 func (c *Client) PlanRestore(ctx context.Context, bucket string, selection Selection, asOf time.Time, visit func(RestoreChange)) (RestoreCounts, error) {
-	run := &restoreRun{client: c, arguments: protocol.RestoreArguments{AsOf: asOf.UnixMilli(), IsDryRun: true, AcceptsUnknown: true}, visit: visit}
+	run := c.newDryRun(asOf, visit)
 	err := c.visitSelection(ctx, bucket, selection, run.newSliceVisitor(run.arguments))
 	return run.counts, err
+}
+
+func (c *Client) newDryRun(asOf time.Time, visit func(RestoreChange)) *restoreRun {
+	return &restoreRun{client: c, arguments: protocol.RestoreArguments{AsOf: asOf.UnixMilli(), IsDryRun: true, AcceptsUnknown: true}, visit: visit}
 }
 
 // restoreRun is the requests of one Restore or PlanRestore.
@@ -107,6 +111,7 @@ func (r *restoreRun) completeSlides(ctx context.Context, bucket string, selectio
 		return err
 	}
 	r.arguments.DefersMarkers = false
+	firstCounts := r.counts
 	isDeferred, byDepth := map[string]bool{}, map[int][]string{}
 	for _, marker := range r.deferredMarkers {
 		isDeferred[marker] = true
@@ -121,6 +126,9 @@ func (r *restoreRun) completeSlides(ctx context.Context, bucket string, selectio
 			slide := strings.TrimSuffix(marker, tile.CompletionMarker)
 			if arguments.RepeatsMarker, arguments.CompletesNoSlide = !isDeferred[marker], isIncomplete[slide]; !selection.ContainsPrefix(slide) {
 				arguments.CompletesNoSlide, err = r.differsBesideMarker(ctx, bucket, slide)
+			}
+			if err == nil && !arguments.CompletesNoSlide {
+				arguments.CompletesNoSlide, err = r.lacksImagePart(ctx, bucket, selection, slide, firstCounts)
 			}
 			if err != nil || arguments.RepeatsMarker && arguments.CompletesNoSlide {
 				return err
@@ -144,6 +152,27 @@ func (r *restoreRun) differsBesideMarker(ctx context.Context, bucket, slide stri
 		return true, nil
 	}
 	return differs, err
+}
+
+// lacksImagePart reports whether a Deep Zoom or Zarr slide may lack the past state of a key that its record does not cover: the
+// descriptor, or a purged tile of a named directory. counts is that of all selected keys.
+func (r *restoreRun) lacksImagePart(ctx context.Context, bucket string, selection Selection, slide string, counts RestoreCounts) (bool, error) {
+	plan := r.client.newDryRun(time.UnixMilli(r.arguments.AsOf), func(RestoreChange) {})
+	var err error
+	isSelected := selection.ContainsPrefix(slide)
+	if descriptor, isDeepZoom := tile.GetDescriptorKey(slide); isDeepZoom && (counts.HasFailures() || !selection.Contains(descriptor)) {
+		name := Selection{Prefix: strings.TrimSuffix(descriptor, tile.DeepZoomExtension)}
+		keys := tile.GetKeyRange(tile.NewRoutingKey(bucket, descriptor))
+		err = r.client.visitSlice(ctx, newSelectionSlice(bucket, name, keys), plan.newSliceVisitor(plan.arguments))
+		// A credential for only the directory cannot examine the descriptor.
+		if errors.Is(err, ErrDenied) {
+			return false, nil
+		}
+		return plan.counts.HasFailures() || plan.counts.RestoredCount > 0, err
+	} else if tile.IsZarrDirectory(slide) && (counts.MayLackPurgedTiles || !isSelected) {
+		err = r.client.visitSelection(ctx, bucket, Selection{Prefix: slide}, plan.newSliceVisitor(plan.arguments))
+	}
+	return plan.counts.MayLackPurgedTiles, err
 }
 
 // findIncompleteDirectories returns the directories, at any depth, of the keys that did not get their past state. They end with a slash.

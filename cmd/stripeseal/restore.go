@@ -98,10 +98,16 @@ func checkRestoreCounts(counts client.RestoreCounts) error {
 			causes = append(causes, fmt.Sprintf(failure.format, failure.count))
 		}
 	}
+	if len(causes) > 0 {
+		causes = append(causes, "those keys stay as they are, and --dry-run lists them")
+	}
+	if counts.MayLackPurgedTiles {
+		causes = append(causes, "a purge may have erased selected tiles that existed at --as-of, and their keys cannot be restored or listed")
+	}
 	if len(causes) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s; those keys stay as they are, and --dry-run lists them", strings.Join(causes, "; "))
+	return errors.New(strings.Join(causes, "; "))
 }
 
 // confirmRestore asks before a restore of the whole bucket, and on a terminal before one that deletes live tiles.

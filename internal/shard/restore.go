@@ -115,7 +115,7 @@ func (w restorer) restoreSlice(
 	if err != nil {
 		return nil, none, err
 	}
-	response := &protocol.RestoreResponse{}
+	response := &protocol.RestoreResponse{Counts: protocol.RestoreCounts{MayLackPurgedTiles: plan.mayLackPurgedTiles}}
 	write, steps := plan.buildWrite(request, response)
 	response.Next = plan.getNext()
 	if len(steps) == 0 {

@@ -16,6 +16,8 @@ type restoreLimits struct {
 	// limits has only those with a time after asOf. prefixLengths is their distinct lengths, in order.
 	limits        map[state.HashedSelection]state.RestoreLimit
 	prefixLengths []int
+	// purges has the limits whose purges may have erased a tile that existed at asOf.
+	purges []state.RestoreLimit
 	// isChanged caches whether a locality may have changed after asOf.
 	isChanged map[tile.RoutingKey]bool
 }
@@ -27,6 +29,9 @@ func loadRestoreLimits(term *leadership.Term, bucket string, asOf int64) (*resto
 		if limit.Bucket == bucket && max(limit.PurgedThrough, limit.UndatedThrough) > asOf {
 			loaded.limits[limit.HashedSelection] = mergeRestoreLimits(limit, loaded.limits[limit.HashedSelection])
 			loaded.prefixLengths = append(loaded.prefixLengths, limit.PrefixLength)
+			if limit.PurgedFrom <= asOf && asOf < limit.PurgedThrough {
+				loaded.purges = append(loaded.purges, limit)
+			}
 		}
 	}
 	slices.Sort(loaded.prefixLengths)
@@ -53,6 +58,16 @@ func (l *restoreLimits) findLimit(key tile.RoutingKey) (found state.RestoreLimit
 		}
 	}
 	return found
+}
+
+// mayLackTiles reports whether a purge may have erased a tile that a key of scan had at asOf.
+func (l *restoreLimits) mayLackTiles(scan *selectionScan) bool {
+	keys, prefixes := scan.selection.Expand()
+	if scan.sliceEnd == tile.GetKeyRange(scan.keys.Start).End {
+		_, key := scan.keys.Start.Split()
+		keys, prefixes = []string{key}, nil
+	}
+	return slices.ContainsFunc(l.purges, func(limit state.RestoreLimit) bool { return limit.MayOverlap(keys, prefixes) })
 }
 
 // mayLackVersion reports whether a purge may have erased a version of key from after asOf.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/feed"
@@ -28,7 +29,7 @@ func (p *restorePlan) findSlideMarkers(index tileindex.Index, shardKeys tile.Ran
 				_, directory := slide.Locality.Split()
 				isSpanning := !shardKeys.Contains(slide.Locality) || !shardKeys.Contains(tile.GetPrefixEnd(slide.Locality))
 				wasComplete, isKnown := slide.WasComplete(p.asOf)
-				mayHaveBeenComplete := isKnown && wasComplete || !isKnown && slide.Completion != tileindex.Stamp{}
+				mayHaveBeenComplete := isKnown && wasComplete || !isKnown && hasMarker(slides, slide)
 				if directory != "" && p.selection.ContainsPrefix(directory) &&
 					(isSpanning || mayHaveBeenComplete && (!slide.IsComplete() || p.changesSlide(slide.Locality, position))) {
 					step.slideMarkers = append(step.slideMarkers, directory+tile.CompletionMarker)
@@ -40,6 +41,13 @@ func (p *restorePlan) findSlideMarkers(index tileindex.Index, shardKeys tile.Ran
 		return nil
 	}
 	return err
+}
+
+// hasMarker reports whether slide has a marker, even one that has completed nothing.
+func hasMarker(slides *tileindex.SlideReader, slide *tileindex.Slide) (exists bool) {
+	marker := slide.Locality + tile.CompletionMarker
+	slides.ReadEntries(tile.GetKeyRange(marker), func(entries *tileindex.Reader) { exists = entries.Seek(marker) })
+	return exists
 }
 
 // changesSlide reports whether a step of slide has an action. steps[first] is its first.
@@ -63,10 +71,55 @@ func (w restorer) checkMarker(plan *restorePlan) error {
 		return nil
 	}
 	past, err := w.spanningSlides.ReadPastCompletion(slide, plan.asOf)
-	if plan.hasOutdatedMarker = past == feed.PastIncomplete; past != feed.PastUnknown {
+	if plan.hasOutdatedMarker = past == feed.PastIncomplete; past == feed.PastUnknown {
+		err = plan.compareMarkerTime(w.term.Index, slide)
+	}
+	if err != nil || plan.hasOutdatedMarker {
 		return err
 	}
-	return plan.compareMarkerTime(w.term.Index, slide)
+	// The fence of the marker guards against the changes that follow this read.
+	return w.term.Index.Read(tileindex.GetLocalityRange(slide), func(reader *tileindex.Reader) {
+		plan.hasOutdatedMarker = plan.findConcurrentChange(reader, slide)
+	})
+}
+
+// findConcurrentChange reports whether another writer has changed a key of slide since its restore. It sees only the keys in this shard.
+func (p *restorePlan) findConcurrentChange(reader *tileindex.Reader, slide tile.RoutingKey) bool {
+	marker, locality := p.steps[0].live.Key, slide.GetLocality()
+	var candidates []tile.RoutingKey
+	var previous tile.RoutingKey
+	visitCount := 0
+	// A restore leaves no tile from after asOf, and no earlier one in a version.
+	for version := range reader.VisitVersions(tileindex.GetLocalityRange(slide)) {
+		if visitCount++; visitCount > maxMarkerVisitCount {
+			break
+		} else if key, kind := version.Key.GetTileKey(), version.Version.Kind; version.Version.MayFollow(p.asOf) {
+			if kind == tileindex.VersionTile && version.Entry.GetOldestAt() <= p.asOf || kind == tileindex.VersionAbsent && key != previous {
+				candidates = append(candidates, key)
+			}
+			previous = key
+		}
+	}
+	for isValid, count := reader.Seek(slide), 0; isValid && count < maxMarkerVisitCount; isValid, count = reader.Next(), count+1 {
+		if entry := reader.GetEntry(); entry.GetOldestAt() > p.asOf {
+			candidates = append(candidates, reader.GetKey())
+		}
+	}
+	return slices.ContainsFunc(candidates, func(key tile.RoutingKey) bool {
+		return key != marker && key.GetLocality() == locality && p.differsFromPast(reader, key)
+	})
+}
+
+// differsFromPast reports whether the index alone shows that key lacks its past state.
+func (p *restorePlan) differsFromPast(reader *tileindex.Reader, key tile.RoutingKey) bool {
+	live := tileindex.ReadRecord(reader, key)
+	records := reader.FindPastRecords(&live, p.asOf)
+	past := records.ResolveState(0, p.latestTime)
+	if past.Holder != "" || past.IsUnknown {
+		return past.Holder != ""
+	}
+	hasDetails := past.Exists && !live.Entry.IsIndexed() && !records.First.Entry.IsIndexed()
+	return past.Exists != live.Exists || hasDetails && past.Info.ModifiedAt != live.Entry.Info.ModifiedAt
 }
 
 // compareMarkerTime is checkMarker for a time from before the tileindex.CompletionHistory of slide. It sees only the keys in this shard.

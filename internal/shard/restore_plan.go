@@ -113,7 +113,11 @@ type restorePlan struct {
 	repeatsMarker bool
 	// hasOutdatedMarker means that the only step is a marker whose slide had changed again by asOf.
 	hasOutdatedMarker bool
-	steps             []restoreStep
+	// mayLackPurgedTiles is that of protocol.RestoreCounts.
+	mayLackPurgedTiles bool
+	// latestTime bounds the times of all changes. It is set with steps.
+	latestTime int64
+	steps      []restoreStep
 }
 
 // restoreStep is a key that may have changed after asOf.
@@ -171,6 +175,7 @@ func (w restorer) planRestore(sender caller, plan *restorePlan) error {
 	if err != nil {
 		return err
 	}
+	plan.mayLackPurgedTiles = limits.mayLackTiles(plan.selectionScan)
 	candidates, err := plan.listCandidates(w.term.Index, limits)
 	if err != nil || len(candidates) == 0 {
 		return err
@@ -212,10 +217,11 @@ func (w restorer) resolveStates(plan *restorePlan, pasts []tileindex.PastRecords
 		return err
 	}
 	// An earlier leader's clock may have been ahead of this one's.
-	latestTime := now.Timestamp.Add(2 * clock.Tolerance).UnixMilli()
+	plan.latestTime = now.Timestamp.Add(2 * clock.Tolerance).UnixMilli()
+	plan.mayLackPurgedTiles = limits.mayLackTiles(plan.selectionScan)
 	for index := range pasts {
 		step := &plan.steps[index]
-		step.past = pasts[index].ResolveState(limits.findLimit(step.live.Key).UndatedThrough, latestTime)
+		step.past = pasts[index].ResolveState(limits.findLimit(step.live.Key).UndatedThrough, plan.latestTime)
 		step.past.IsUnknown = step.past.IsUnknown || limits.mayLackVersion(step.live.Key)
 	}
 	return w.markUnreadableStates(plan)

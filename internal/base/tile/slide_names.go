@@ -78,7 +78,7 @@ func GetSlide(key string) string {
 func MayBeLevel(directory string) bool { return len(path.Base(directory)) < minIdentifierLength }
 
 func isPyramid(directory string) bool {
-	return strings.HasSuffix(directory, DeepZoomSuffix) || strings.HasSuffix(strings.ToLower(directory), zarrSuffix)
+	return strings.HasSuffix(directory, DeepZoomSuffix) || IsZarrDirectory(directory)
 }
 
 func isInPyramid(directory string) bool {
@@ -89,4 +89,9 @@ func isInPyramid(directory string) bool {
 func getParentDirectory(directory string) string {
 	parent, _ := path.Split(directory[:len(directory)-1])
 	return parent
+}
+
+// IsZarrDirectory reports whether the name of directory, with its final slash, is that of a Zarr store.
+func IsZarrDirectory(directory string) bool {
+	return strings.HasSuffix(strings.ToLower(directory), zarrSuffix)
 }

@@ -39,7 +39,13 @@ func (l *purgeLimits) raiseLimits(keys []tile.RoutingKey) error {
 			limit = l.committed[selection.Prefix]
 		}
 		version := &versions[index].Version
-		limit.Bucket, limit.HashedSelection = l.request.Bucket, state.HashSelection(selection)
+		if limit.Bucket == "" {
+			limit = state.RestoreLimit{Bucket: l.request.Bucket, HashedSelection: state.HashSelection(selection), PurgedFrom: version.ChangedAt}
+			limit.DirectoryHashes = state.HashDirectories(selection.Prefix)
+		}
+		if limit.PurgedFrom = min(limit.PurgedFrom, version.ChangedAt); version.Kind != tileindex.VersionAbsent {
+			limit.PurgedFrom = min(limit.PurgedFrom, max(versions[index].Entry.GetOldestAt(), 0))
+		}
 		if limit.PurgedThrough = max(limit.PurgedThrough, version.ChangedAt+version.DateError); version.IsNextPostdated {
 			limit.UndatedThrough = max(limit.UndatedThrough, version.LatestAt)
 		}

@@ -2,6 +2,8 @@ package state
 
 import (
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,8 +19,10 @@ import (
 type RestoreLimit struct {
 	Bucket string
 	HashedSelection
-	// PurgedThrough bounds the times of the changes whose versions a purge has erased.
-	PurgedThrough int64
+	// DirectoryHashes is HashDirectories of the prefix of a purge.
+	DirectoryHashes string
+	// PurgedThrough bounds the times of the changes whose versions a purge has erased. No erased tile existed before PurgedFrom.
+	PurgedFrom, PurgedThrough int64
 	// UndatedThrough bounds the ModifiedAt of the tiles that may be older than that says, without a version to tell it.
 	UndatedThrough int64
 }
@@ -35,16 +39,48 @@ func HashSelection(selection tile.Selection) HashedSelection {
 	return HashedSelection{len(selection.Prefix), uint32(xxh3.HashString(selection.Prefix)), selection.IsPartial}
 }
 
+// maxDirectoryHashBytes bounds RestoreLimit.DirectoryHashes.
+const maxDirectoryHashBytes = 16 * 4
+
+// HashDirectories returns the concatenated hashes of the directories that prefix starts with, outermost first.
+func HashDirectories(prefix string) string {
+	var hashes []byte
+	for index := 0; index < len(prefix) && len(hashes) < maxDirectoryHashBytes; index++ {
+		if prefix[index] == '/' {
+			hashes = wire.AppendUint32(hashes, uint32(xxh3.HashString(prefix[:index+1])))
+		}
+	}
+	return string(hashes)
+}
+
+// MayOverlap reports whether the limit may select one of keys, or a key that starts with one of prefixes. Except for hash
+// collisions, it is exact for keys and for directories up to a depth of 16.
+func (l RestoreLimit) MayOverlap(keys, prefixes []string) bool {
+	hasPrefix := func(name string) bool {
+		return len(name) >= l.PrefixLength && HashSelection(tile.Selection{Prefix: name[:l.PrefixLength], IsPartial: l.IsPartial}) == l.HashedSelection
+	}
+	isSelected := func(name string) bool {
+		return hasPrefix(name) && tile.Selection{Prefix: name[:l.PrefixLength], IsPartial: l.IsPartial}.Contains(name)
+	}
+	return slices.ContainsFunc(keys, isSelected) || slices.ContainsFunc(prefixes, func(prefix string) bool {
+		if len(prefix) < l.PrefixLength {
+			return strings.HasPrefix(l.DirectoryHashes, HashDirectories(prefix))
+		}
+		return isSelected(prefix) || hasPrefix(prefix) && !strings.HasSuffix(prefix, "/")
+	})
+}
+
 // Append appends the encoding, which is also the suffix of the record's key. So a repeated operation has no effect.
 func (l RestoreLimit) Append(buffer []byte) []byte {
 	buffer = wire.AppendUint32(wire.AppendUvarint(wire.AppendBytes(buffer, l.Bucket), l.PrefixLength), l.PrefixHash)
-	return wire.AppendUvarint(wire.AppendUvarint(wire.AppendBool(buffer, l.IsPartial), l.PurgedThrough), l.UndatedThrough)
+	buffer = wire.AppendUvarint(wire.AppendBytes(wire.AppendBool(buffer, l.IsPartial), l.DirectoryHashes), l.PurgedFrom)
+	return wire.AppendUvarint(wire.AppendUvarint(buffer, l.PurgedThrough), l.UndatedThrough)
 }
 
 func readRestoreLimit(reader *wire.Reader) RestoreLimit {
 	return RestoreLimit{
 		Bucket: reader.Text(), HashedSelection: HashedSelection{reader.Int(tile.MaxKeyLength), reader.Uint32(), reader.Bool()},
-		PurgedThrough: int64(reader.Uvarint()), UndatedThrough: int64(reader.Uvarint()),
+		DirectoryHashes: reader.Text(), PurgedFrom: int64(reader.Uvarint()), PurgedThrough: int64(reader.Uvarint()), UndatedThrough: int64(reader.Uvarint()),
 	}
 }
 

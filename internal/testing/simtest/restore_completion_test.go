@@ -1,12 +1,15 @@
 package simtest
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/rpc"
 )
 
 func (h *slideHistory) putMarker(slide string) {
@@ -103,4 +106,115 @@ func TestRestoreCompletesNoSlideThatLacksATile(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (h *slideHistory) putKeys(keys ...string) {
+	h.T.Helper()
+	for _, key := range keys {
+		h.Require(getError(h.sender.client.Put(background, undeleteBucket, client.Tile{Key: key, Data: []byte(key)})))
+	}
+}
+
+// recordTime returns a time that is after all earlier changes, and before all later ones.
+func (h *slideHistory) recordTime() time.Time {
+	h.Sleep(snapshotMargin)
+	defer h.Sleep(snapshotMargin)
+	return h.Main.WallTime()
+}
+
+func TestRestoreCompletesNoImageThatLacksAPart(t *testing.T) {
+	const deepZoom, zarr = "p/S_files/", "p/Z.zarr/"
+	for _, test := range []struct {
+		name, purged, restored                       string
+		isDeepZoomComplete, isZarrComplete, isPurged bool
+	}{
+		{"purged descriptor", "p/S.dzi", "p/", false, true, true},
+		{"purged level", zarr + "s0/", "p/", true, false, true},
+		{"purged neighbor", "p/A", "p/", true, true, true},
+		{"purged neighbor outside the selection", "p/A", zarr, false, true, false},
+		{"purged directory outside the selection", "q/long-name/", "p/", true, true, false},
+		{"purged tile from after the time", "p/later", "p/", true, true, false},
+		{"descriptor outside the selection", "q/", deepZoom, false, false, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+				h.putKeys("p/A.dzi", "q/long-name/0", "p/S.dzi", deepZoom+"0/0_0.jpeg", zarr+".zgroup", zarr+"s0/0")
+				h.putKeys(deepZoom+tile.CompletionMarker, zarr+tile.CompletionMarker)
+				asOf := h.recordTime()
+				h.putKeys("p/later")
+				h.deletePrefix(background, "p/")
+				h.deletePrefix(background, "q/")
+				h.Require(getError(h.sender.client.PurgeName(background, undeleteBucket, test.purged)))
+				counts, err := h.sender.client.Restore(background, undeleteBucket, client.Selection{Prefix: test.restored}, asOf)
+				if h.Require(err); counts.HasFailures() != test.isPurged {
+					h.Fatalf("the restore has the counts %+v, expected HasFailures %t", counts, test.isPurged)
+				}
+				h.requireCompletion(deepZoom, test.isDeepZoomComplete)
+				h.requireCompletion(zarr, test.isZarrComplete)
+			})
+		})
+	}
+}
+
+func TestRestoreCompletesNoSlideThatAnotherClientHasChanged(t *testing.T) {
+	const slide = "case-1_files/"
+	putBackdated := func(h *slideHistory, key string) {
+		h.Require(getError(h.sender.client.Put(background, undeleteBucket, client.Tile{Key: key, ModifiedAt: time.UnixMilli(1000)})))
+	}
+	for name, change := range map[string]func(h *slideHistory){
+		"overwrite":           func(h *slideHistory) { h.putKeys(slide + "0/3") },
+		"new key":             func(h *slideHistory) { h.putKeys(slide + "1/0") },
+		"backdated overwrite": func(h *slideHistory) { putBackdated(h, slide+"0/3") },
+		"backdated new key":   func(h *slideHistory) { putBackdated(h, slide+"1/0") },
+		"delete":              func(h *slideHistory) { h.deletePrefix(background, slide+"0/3") },
+		"attributes": func(h *slideHistory) {
+			h.Require(getError(h.sender.client.SetAttributes(background, undeleteBucket, slide+"0/3", newNote("changed"), client.Condition{})))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+				h.putSmallTiles("", 20)
+				h.putMarker(slide)
+				intact := h.getLastSnapshot()
+				h.deleteAll()
+				h.dialWithVerbs("OPERATOR", clustermap.VerbAdmin)
+				isChanged := false
+				operator := h.dialWithStub("OPERATOR", func(method rpc.Method, request []byte) []byte {
+					if method == rpc.MethodRestore && bytes.Contains(request, []byte(tile.CompletionMarker)) && !isChanged {
+						isChanged = true
+						change(h)
+					}
+					return nil
+				})
+				if h.Require(getError(operator.Restore(background, undeleteBucket, client.Selection{Prefix: h.name}, intact.takenAt))); !isChanged {
+					h.Fatalf("the restore has sent no request for the marker")
+				}
+				h.requireCompletion(slide, false)
+				h.requireRestore(intact, nil)
+				h.requireCompletion(slide, true)
+			})
+		})
+	}
+}
+
+func TestSecondRestoreCompletesASlideAsOfATimeBeforeItsHistory(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		slide := h.name + "_files/"
+		h.putSmallTiles("", 20)
+		h.putMarker(slide)
+		complete := h.getLastSnapshot()
+		h.putSmallTiles("", 1)
+		damaged := h.getLastSnapshot()
+		// The record keeps the last 16 completions.
+		for range 17 {
+			h.putMarker(slide)
+			h.Sleep(time.Second)
+			h.putSmallTiles("", 1)
+		}
+		h.deleteAll()
+		h.requireRestore(damaged, nil)
+		h.requireCompletion(slide, false)
+		h.requireRestore(complete, nil)
+		h.requireCompletion(slide, true)
+	})
 }

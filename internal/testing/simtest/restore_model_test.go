@@ -278,7 +278,8 @@ func (h *slideHistory) verifyCompletion(snapshot slideSnapshot, wasComplete bool
 	}
 }
 
-// restoreSnapshot requires that each key gets its state of snapshot, or stays as it is and is counted. That needs a purge or a wrong clock.
+// restoreSnapshot requires that each key gets its state of snapshot, or stays as it is and is counted. That needs a purge, or
+// a wrong clock and a shutdown of all nodes.
 func (h *slideHistory) restoreSnapshot(ctx context.Context, snapshot slideSnapshot) {
 	selection := choose(h.random, client.Selection{Prefix: h.name}, client.Selection{Prefix: h.name + "_files/1", IsPartial: true})
 	isExpired, isPurged, attemptCount := false, snapshot.takenAt.Before(h.purgedAt), 0
@@ -292,7 +293,7 @@ func (h *slideHistory) restoreSnapshot(ctx context.Context, snapshot slideSnapsh
 			return nil
 		}
 		// The contents and details that a fault has made unreadable return.
-		if err == nil && (counts.UnknownCount > 0 && !isPurged && h.maxWrongClockCount == 0 || counts.LostCount > 0 && h.hasUnmountedDisks) {
+		if err == nil && (counts.UnknownCount > 0 && !isPurged && !h.mayHaveDateErrors() || counts.LostCount > 0 && h.hasUnmountedDisks) {
 			if h.coverage["injected a fault"] == 0 {
 				h.Fatalf("without a fault, the restore of %+v as of %v has the counts %+v", selection, snapshot.takenAt, counts)
 			}
@@ -311,13 +312,13 @@ func (h *slideHistory) restoreSnapshot(ctx context.Context, snapshot slideSnapsh
 		}
 		return
 	}
-	if counts.DeniedCount+counts.LostCount > 0 {
+	if counts.DeniedCount+counts.LostCount > 0 || counts.MayLackPurgedTiles && !isPurged && !h.mayHaveDateErrors() {
 		h.Fatalf("the restore of %+v as of %v has the counts %+v", selection, snapshot.takenAt, counts)
 	}
-	if keptCount := h.applyRestore(selection, snapshot, isPurged); keptCount > counts.UnknownCount {
+	if keptCount := h.applyRestore(selection, snapshot, counts.MayLackPurgedTiles); keptCount > counts.UnknownCount {
 		h.Fatalf("the restore of %+v as of %v has left %d keys in another state, but has the counts %+v", selection, snapshot.takenAt, keptCount, counts)
 	}
-	if !selection.IsPartial && counts.UnknownCount == 0 && !isPurged && h.maxWrongClockCount == 0 {
+	if !selection.IsPartial && !counts.HasFailures() && !isPurged {
 		h.verifyCompletion(snapshot, wasComplete)
 	}
 	h.coverage["restore left an unknown key"] += counts.UnknownCount
@@ -432,8 +433,12 @@ func (w *restoreWorkload) verifyRestores() {
 	w.waitUntil(func() error { return w.observer.client.DeleteBucket(background, undeleteBucket) })
 }
 
-// countWrongClocks follows each change of a clock.
+// mayHaveDateErrors reports whether the nodes may have been unable to tell which of their clocks are right.
+func (r *trial) mayHaveDateErrors() bool { return r.maxWrongClockCount > 0 && r.hasShutDown }
+
+// countWrongClocks follows each fault and each change of a clock.
 func (r *trial) countWrongClocks() {
+	r.hasShutDown = r.hasShutDown || !slices.ContainsFunc(r.Machines, (*simcluster.Machine).IsRunning)
 	isRight := func(machine *simcluster.Machine) bool { return machine.Process.WallClockOffset == 0 }
 	r.maxWrongClockCount = max(r.maxWrongClockCount, len(slices.DeleteFunc(slices.Clone(r.Machines), isRight)))
 }

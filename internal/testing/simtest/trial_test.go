@@ -74,6 +74,8 @@ type trial struct {
 	maxWrongClockCount int
 	// hasUnmountedDisks is set by the first unmountDisks.
 	hasUnmountedDisks bool
+	// hasShutDown is set once no machine has been running.
+	hasShutDown bool
 	// isFull means that the cluster has no space to replace a machine.
 	isFull bool
 	// With hasLifecycleRules, only the machines of wrongClocks may have a wrong clock.
@@ -259,6 +261,7 @@ func listAddresses(machines []*simcluster.Machine) (addresses []string) {
 }
 
 func (r *trial) killAll() {
+	r.hasShutDown = true
 	for _, machine := range r.Machines {
 		machine.Kill()
 	}

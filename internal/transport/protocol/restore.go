@@ -92,7 +92,12 @@ type RestoreCounts struct {
 	DeniedCount   int `cbor:"3,keyasint,omitempty"`
 	LostCount     int `cbor:"4,keyasint,omitempty"`
 	UnknownCount  int `cbor:"5,keyasint,omitempty"`
+	// MayLackPurgedTiles means that a purge may have erased tiles that selected keys had. No count has the absent ones.
+	MayLackPurgedTiles bool `cbor:"6,keyasint,omitempty"`
 }
+
+// HasFailures reports whether a selected key may be left without its past state.
+func (c RestoreCounts) HasFailures() bool { return c.CountFailures() > 0 || c.MayLackPurgedTiles }
 
 // CountFailures returns the number of keys that stay as they are, although that may not be their past state.
 func (c RestoreCounts) CountFailures() int { return c.DeniedCount + c.LostCount + c.UnknownCount }
@@ -106,7 +111,7 @@ func (a RestoreAction) IsFailure() bool {
 func (c *RestoreCounts) Add(other RestoreCounts) {
 	c.RestoredCount, c.DeletedCount = c.RestoredCount+other.RestoredCount, c.DeletedCount+other.DeletedCount
 	c.DeniedCount, c.LostCount = c.DeniedCount+other.DeniedCount, c.LostCount+other.LostCount
-	c.UnknownCount += other.UnknownCount
+	c.UnknownCount, c.MayLackPurgedTiles = c.UnknownCount+other.UnknownCount, c.MayLackPurgedTiles || other.MayLackPurgedTiles
 }
 
 // AddAction counts one key.
