@@ -14,10 +14,14 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/monitoring/auditlog"
 )
 
 // restoreTimeLayout is RFC 3339 with the milliseconds by which changes are dated.
 const restoreTimeLayout = "2006-01-02T15:04:05.000Z07:00"
+
+// purgeSearchTimeout bounds the query of the audit log that precedes a restore.
+const purgeSearchTimeout = 30 * time.Second
 
 // restoreTime is a time flag whose error shows the expected form.
 type restoreTime struct{ time.Time }
@@ -54,7 +58,13 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	case c.IsList:
 		return c.printRetained(ctx, connection, bucket.Policy)
 	case c.IsDryRun:
-		return c.printPlan(ctx, connection)
+		if err := c.printPlan(ctx, connection); err != nil {
+			return err
+		}
+		return c.checkLevel3Purges(ctx, connection)
+	}
+	if err := c.checkLevel3Purges(ctx, connection); err != nil {
+		return err
 	}
 	if !c.IsConfirmed {
 		if err := c.confirmRestore(ctx, connection); err != nil {
@@ -108,6 +118,20 @@ func checkRestoreCounts(counts client.RestoreCounts) error {
 		return nil
 	}
 	return errors.New(strings.Join(causes, "; "))
+}
+
+// checkLevel3Purges refuses no restore because the audit log is unreadable.
+func (c *restoreCommand) checkLevel3Purges(ctx context.Context, connection *client.Client) error {
+	searchContext, cancel := context.WithTimeout(ctx, purgeSearchTimeout)
+	defer cancel()
+	purges, err := auditlog.ListLevel3Purges(searchContext, connection, c.Bucket, c.AsOf.Time)
+	if err != nil && !errors.Is(err, client.ErrDenied) {
+		fmt.Fprintf(os.Stderr, "note: the audit log cannot be searched for purges from before feature level 4: %v\n", err)
+	}
+	if err := purges.CheckRestore(ctx, connection, c.getSelection()); err != nil {
+		return fmt.Errorf("the restore of the prefix %q in the bucket %q is refused: %w", c.Prefix, c.Bucket, err)
+	}
+	return nil
 }
 
 // confirmRestore asks before a restore of the whole bucket, and on a terminal before one that deletes live tiles.

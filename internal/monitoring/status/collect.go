@@ -136,6 +136,7 @@ func Collect(ctx context.Context, scheduler sched.Scheduler, transport rpc.Trans
 	c.probeDoubtfulShards(ctx, observed)
 	summary := observed.summarize(c.recordCounters(ctx, observed), scheduler.WallTime())
 	c.addUsage(ctx, summary, observed)
+	summary.correctLiveBytes()
 	return c.explainLeaseRefusals(summary)
 }
 

@@ -56,17 +56,21 @@ func HashDirectories(prefix string) string {
 // MayOverlap reports whether the limit may select one of keys, or a key that starts with one of prefixes. Except for hash
 // collisions, it is exact for keys and for directories up to a depth of 16.
 func (l RestoreLimit) MayOverlap(keys, prefixes []string) bool {
-	hasPrefix := func(name string) bool {
-		return len(name) >= l.PrefixLength && HashSelection(tile.Selection{Prefix: name[:l.PrefixLength], IsPartial: l.IsPartial}) == l.HashedSelection
+	findSelection := func(name string) (own tile.Selection, isFound bool) {
+		own = tile.Selection{Prefix: name[:min(l.PrefixLength, len(name))], IsPartial: l.IsPartial}
+		return own, HashSelection(own) == l.HashedSelection
 	}
-	isSelected := func(name string) bool {
-		return hasPrefix(name) && tile.Selection{Prefix: name[:l.PrefixLength], IsPartial: l.IsPartial}.Contains(name)
+	isSelected := func(key string) bool {
+		own, isFound := findSelection(key)
+		return isFound && own.Contains(key)
 	}
 	return slices.ContainsFunc(keys, isSelected) || slices.ContainsFunc(prefixes, func(prefix string) bool {
 		if len(prefix) < l.PrefixLength {
 			return strings.HasPrefix(l.DirectoryHashes, HashDirectories(prefix))
 		}
-		return isSelected(prefix) || hasPrefix(prefix) && !strings.HasSuffix(prefix, "/")
+		own, isFound := findSelection(prefix)
+		return isFound && (own.Contains(prefix) ||
+			slices.ContainsFunc(slices.Concat(own.Expand()), func(name string) bool { return strings.HasPrefix(name, prefix) }))
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/auditlog"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/chunkstore"
@@ -132,6 +133,43 @@ func TestRestoreAfterAPurgeDeletesNoKeyThatHadATile(t *testing.T) {
 	})
 }
 
+func TestAuditLogRefusesARestoreAfterAPurgeAtLevel3(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5, Settings: clustermap.Settings{Level: clustermap.Level3}, Configure: enableAudit}, func(r *trial) {
+		r.Require(r.observer.client.CreateBucket(background, undeleteBucket))
+		r.setUndeletePeriod(time.Hour)
+		h, operator := r.newSlideHistory(r.observer, "case-1", time.Hour), r.dialWithVerbs("OPERATOR", clustermap.VerbAdmin, clustermap.VerbRead, clustermap.VerbDelete)
+		h.putKeys("case-1/0", "case-2/0")
+		intact := h.recordTime()
+		h.putKeys("case-1/0", "case-2/0", "case-10/0")
+		h.Require(getError(operator.PurgeName(background, undeleteBucket, "case-1")))
+		purged := h.recordTime()
+		h.putKeys("case-1/1")
+		requireRefusal := func(prefix string, asOf time.Time, expected bool) {
+			r.T.Helper()
+			purges, err := auditlog.ListLevel3Purges(background, r.observer.client, undeleteBucket, asOf)
+			r.Require(err)
+			if err := purges.CheckRestore(background, operator, client.Selection{Prefix: prefix}); err != nil != expected || expected && !strings.Contains(err.Error(), "would delete") {
+				r.Fatalf("the check of the prefix %q returned %v, expected a refusal: %t", prefix, err, expected)
+			}
+		}
+		for range 2 {
+			requireRefusal("", intact, true)
+			requireRefusal("case-1", intact, true)
+			requireRefusal("case-10", intact, false)
+			requireRefusal("case-2", intact, false)
+			requireRefusal("", purged, false)
+			if !r.findNewestMap().HasLevel(clustermap.Level4) {
+				r.Require(getError(r.Administer(control.AdminRequest{Action: control.FinalizeUpgrade, Level: clustermap.Level4})))
+				r.Sleep(5 * time.Second)
+				// A purge at level 4 refuses nothing.
+				h.Require(getError(operator.PurgeName(background, undeleteBucket, "case-10")))
+			}
+		}
+	})
+}
+
+// A Go client does not search the audit log.
 func TestKnownBugRestoreAfterAPurgeAtLevel3DeletesATile(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "deleted a key that had a tile", func(t *testing.T) {

@@ -15,6 +15,6 @@ That did not fix a second seed, in which the fast clock had advanced the verifie
 
 **Rejected.** A range whenever fewer than five clocks answer: one clock that is a year ahead would make those keys unknown for a year.
 A range whenever the cluster time jumps against the verified time: that cannot be told from a pause of all virtual machines, or from a shutdown.
-So three or more wrong clocks still misdate changes, and the simulation's model excuses only those runs.
+So three or more wrong clocks still misdate changes, and the simulation's model excuses only those runs. It accepts `unknown` from clocks only after a shutdown of all nodes.
 
 **Tests.** `TestTwoWrongClocksMisdateNoChange`, `TestFastMonotonicClockMisdatesNoChange`, `TestChangesOfAnUncertainTimeAreReported`, and the clock faults of `TestRestoresUnderRandomFaults`.
