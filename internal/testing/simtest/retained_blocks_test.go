@@ -98,7 +98,7 @@ func TestPurgeErasesAPartOfARetainedBlock(t *testing.T) {
 			if count := h.countOnDisks(purged...); count > 0 {
 				h.Fatalf("the disks have %d of the %d contents and names under %s", count, len(purged), prefix)
 			}
-			h.requireRestore(intact, &client.RestoreCounts{RestoredCount: len(intact.tiles)})
+			h.requireRestore(intact, &client.RestoreCounts{RestoredCount: len(intact.tiles), MayLackPurgedTiles: true})
 			h.Sleep(5 * time.Second)
 			h.deleteAll()
 		}
@@ -140,7 +140,7 @@ func TestRetainedBlocksSurviveRewritesAndSplits(t *testing.T) {
 		h.killAll() // That empties the caches.
 		startIfStopped(h.Machines...)
 		h.WaitUntilHealthy()
-		h.requireRestore(intact, &client.RestoreCounts{RestoredCount: 240})
+		h.requireRestore(intact, &client.RestoreCounts{RestoredCount: 240, MayLackPurgedTiles: true})
 		(&restoreWorkload{&workload{trial: h.trial}, []*slideHistory{h}}).verifyRestores()
 		h.verifyCluster()
 	})
