@@ -61,6 +61,8 @@ type slideHistory struct {
 	completions map[time.Time]bool
 	// purgedAt is the end of the last purge of the name.
 	purgedAt time.Time
+	// omitsPurgedTiles means that a test has removed purged tiles from the snapshots.
+	omitsPurgedTiles bool
 }
 
 // restoreWorkload changes and restores slides of a bucket with an undelete period.
@@ -312,13 +314,13 @@ func (h *slideHistory) restoreSnapshot(ctx context.Context, snapshot slideSnapsh
 		}
 		return
 	}
-	if counts.DeniedCount+counts.LostCount > 0 || counts.MayLackPurgedTiles && !isPurged && !h.mayHaveDateErrors() {
+	if counts.DeniedCount+counts.LostCount > 0 || counts.MayLackPurgedTiles && !isPurged && !h.omitsPurgedTiles && !h.mayHaveDateErrors() {
 		h.Fatalf("the restore of %+v as of %v has the counts %+v", selection, snapshot.takenAt, counts)
 	}
-	if keptCount := h.applyRestore(selection, snapshot, counts.MayLackPurgedTiles); keptCount > counts.UnknownCount {
+	if keptCount := h.applyRestore(selection, snapshot, isPurged && counts.MayLackPurgedTiles); keptCount > counts.UnknownCount {
 		h.Fatalf("the restore of %+v as of %v has left %d keys in another state, but has the counts %+v", selection, snapshot.takenAt, keptCount, counts)
 	}
-	if !selection.IsPartial && !counts.HasFailures() && !isPurged {
+	if !selection.IsPartial && counts.UnknownCount == 0 && !isPurged {
 		h.verifyCompletion(snapshot, wasComplete)
 	}
 	h.coverage["restore left an unknown key"] += counts.UnknownCount

@@ -129,6 +129,7 @@ func TestRetainedBlocksSurviveRewritesAndSplits(t *testing.T) {
 			h.Require(getError(h.sender.client.Purge(background, undeleteBucket, name)))
 			maps.DeleteFunc(intact.tiles, func(key string, _ modelTile) bool { return strings.HasPrefix(key, name) })
 		}
+		h.omitsPurgedTiles = true
 		for index := range 1500 {
 			h.Require(h.observer.putTiles(background, h.trial.newTile(fmt.Sprint("filler-", index, "/tile"), 100)))
 		}

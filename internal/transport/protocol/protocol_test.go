@@ -39,7 +39,7 @@ func listExamples() []message {
 		&FencePrefixRequest{Bucket: "bucket", Prefix: "a", LocalityPrefixes: []string{"", "a/"}, RangeEnd: "end"},
 		&CatalogResponse{Ancestors: []string{"", "a/"}, Prefixes: []string{"a/b/"}, Cursor: cursor},
 		&RestoreRequest{ID: id, Fence: fence, RestoreArguments: RestoreArguments{Slice: SelectionSlice{Bucket: "bucket", Start: "\xff"}, AsOf: 8}},
-		&RestoreResponse{Next: "\xff", Counts: RestoreCounts{1, 2, 3, 4, 5}, Changes: []RestoreChange{{"a", RestorePut}}},
+		&RestoreResponse{Next: "\xff", Counts: RestoreCounts{1, 2, 3, 4, 5, true}, Changes: []RestoreChange{{"a", RestorePut}}},
 		&RetainedResponse{Slides: []RetainedSlide{{"a/", 1, 2, 3, 4, []RetainedChange{{true, 1, 2, 3, 4, 2}}}}},
 		&FenceBucketRequest{Bucket: "bucket", MapVersion: 300},
 		&DeletePrefixRequest{ID: id, Fence: fence, Bucket: "bucket", Selection: selection, ModifiedBefore: 8},
