@@ -77,15 +77,24 @@ func (l RestoreLimit) MayOverlap(keys, prefixes []string) bool {
 // Append appends the encoding, which is also the suffix of the record's key. So a repeated operation has no effect.
 func (l RestoreLimit) Append(buffer []byte) []byte {
 	buffer = wire.AppendUint32(wire.AppendUvarint(wire.AppendBytes(buffer, l.Bucket), l.PrefixLength), l.PrefixHash)
-	buffer = wire.AppendUvarint(wire.AppendBytes(wire.AppendBool(buffer, l.IsPartial), l.DirectoryHashes), l.PurgedFrom)
+	if buffer = wire.AppendBool(buffer, l.IsPartial); l.DirectoryHashes != "" || l.PurgedFrom != 0 {
+		buffer[len(buffer)-1] |= purgeBoundsFlag
+		buffer = wire.AppendUvarint(wire.AppendBytes(buffer, l.DirectoryHashes), l.PurgedFrom)
+	}
 	return wire.AppendUvarint(wire.AppendUvarint(buffer, l.PurgedThrough), l.UndatedThrough)
 }
 
+// The flags of an encoded RestoreLimit. With purgeBoundsFlag, it has DirectoryHashes and PurgedFrom.
+const partialPrefixFlag, purgeBoundsFlag = 1, 2
+
 func readRestoreLimit(reader *wire.Reader) RestoreLimit {
-	return RestoreLimit{
-		Bucket: reader.Text(), HashedSelection: HashedSelection{reader.Int(tile.MaxKeyLength), reader.Uint32(), reader.Bool()},
-		DirectoryHashes: reader.Text(), PurgedFrom: int64(reader.Uvarint()), PurgedThrough: int64(reader.Uvarint()), UndatedThrough: int64(reader.Uvarint()),
+	limit := RestoreLimit{Bucket: reader.Text(), HashedSelection: HashedSelection{PrefixLength: reader.Int(tile.MaxKeyLength), PrefixHash: reader.Uint32()}}
+	flags := reader.Int(partialPrefixFlag | purgeBoundsFlag)
+	if limit.IsPartial = flags&partialPrefixFlag != 0; flags&purgeBoundsFlag != 0 {
+		limit.DirectoryHashes, limit.PurgedFrom = reader.Text(), int64(reader.Uvarint())
 	}
+	limit.PurgedThrough, limit.UndatedThrough = int64(reader.Uvarint()), int64(reader.Uvarint())
+	return limit
 }
 
 // MaxChangedRestoreLimitCount bounds each slice of a RestoreLimitsOperation.

@@ -332,6 +332,7 @@ func listRetainedBlockOperations() []Operation {
 		},
 		&RemoveBlocksOperation{Keys: versionKeys, Time: 3000},
 		&ExpandOperation{Export: tileindex.Export{Records: []tileindex.ExportedRecord{{Key: versionKeys[0], Exists: true, Version: gap}}}},
+		&RestoreLimitsOperation{Added: []RestoreLimit{{slideBucket, HashSelection(tile.Selection{Prefix: "slide"}), "", 0, 1000, 2000}}},
 		&RestoreLimitsOperation{Added: []RestoreLimit{{slideBucket, HashSelection(tile.Selection{Prefix: "a/slide"}), HashDirectories("a/slide"), 500, 1000, 2000}}},
 		&WriteOperation{Bucket: slideBucket, HasOrigin: true, DeletedBlocks: []tile.RoutingKey{key}, Versioning: &Versioning{ID: id, DateError: 700}},
 		&ExpandOperation{Export: tileindex.Export{Records: []tileindex.ExportedRecord{
