@@ -290,9 +290,13 @@ func (f *follower) runRound(ctx context.Context, plan roundPlan) (foundCount int
 	}
 	f.pending.recordRound(current, start, max(f.Interval, time.Since(startedAt)))
 	f.addProtectedDirectories(slices.Collect(maps.Keys(current.protectedDirectories)))
-	// A key whose delete was denied may have been put again since, and still have its version from before that delete.
-	if isRetry := plan.scan != nil && len(f.progress.DeleteScans) == 0; isRetry && len(current.unfinished) > 0 {
-		f.addProtectedDirectories([]string{plan.scan.Prefix})
+	if isRetry := plan.scan != nil && len(f.progress.DeleteScans) == 0; isRetry {
+		tileCount := current.foundCount + int64(current.retainedCount)
+		f.protectedRetry.delay += time.Duration(tileCount)*protectedTileDelay + time.Duration(len(plan.changes))*protectedSlideDelay
+		// A key whose delete was denied may have been put again since, and still have its version from before that delete.
+		if len(current.unfinished) > 0 {
+			f.addProtectedDirectories([]string{plan.scan.Prefix})
+		}
 	}
 	summary := current.importer.Summary
 	f.Logger.Info("round", "changes", len(plan.changes), "copied", summary.CopiedCount, "bytes", summary.CopiedBytes, "deleted", summary.DeletedCount,

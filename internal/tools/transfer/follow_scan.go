@@ -20,8 +20,9 @@ const (
 	scannedSlideCount = 32
 	// maxProtectedBytes bounds the JSON of clustermap.FollowerProgress.ProtectedDirectories.
 	maxProtectedBytes = 16 << 10
-	// The protected directories are scanned again after protectedDelayFactor times the duration of their last scans.
-	protectedDelayFactor = 20
+	// The protected directories are scanned again after these delays for each of their tiles and slides. That is many times the
+	// duration of the scans, but unlike it does not grow with a stall.
+	protectedTileDelay, protectedSlideDelay = time.Millisecond, 50 * time.Millisecond
 )
 
 // protectedRetry is one pass over the protected directories.
@@ -30,9 +31,10 @@ type protectedRetry struct {
 	scans   []clustermap.DeleteScan
 	scanned *client.ChangePage
 	// denied is the directories in which a delete has been denied since the pass began.
-	denied   []string
-	duration time.Duration
-	nextAt   time.Time
+	denied []string
+	// delay follows the pass.
+	delay  time.Duration
+	nextAt time.Time
 }
 
 func getParentDirectory(directory string) string {
@@ -81,10 +83,10 @@ func (f *follower) addProtectedDirectories(directories []string) {
 
 // scanForDeletes compares the destination's slides with the source until deadline, but at least once.
 func (f *follower) scanForDeletes(ctx context.Context, deadline time.Time) error {
-	retry, startedAt := &f.protectedRetry, time.Now()
+	retry := &f.protectedRetry
 	if len(f.progress.DeleteScans) > 0 {
 		return f.advanceScans(ctx, &f.progress.DeleteScans, &f.scanned, deadline)
-	} else if !f.mayDelete() || len(f.progress.ProtectedDirectories) == 0 || startedAt.Before(retry.nextAt) {
+	} else if !f.mayDelete() || len(f.progress.ProtectedDirectories) == 0 || time.Now().Before(retry.nextAt) {
 		return nil
 	}
 	if len(retry.scans) == 0 {
@@ -94,9 +96,9 @@ func (f *follower) scanForDeletes(ctx context.Context, deadline time.Time) error
 		}
 	}
 	err := f.advanceScans(ctx, &retry.scans, &retry.scanned, deadline)
-	if retry.duration += time.Since(startedAt); len(retry.scans) == 0 {
+	if len(retry.scans) == 0 {
 		f.progress.ProtectedDirectories = retry.denied
-		retry.nextAt = time.Now().Add(max(maxRetryDelayFactor*f.Interval, protectedDelayFactor*retry.duration))
+		retry.nextAt = time.Now().Add(max(maxRetryDelayFactor*f.Interval, retry.delay))
 	}
 	return err
 }
