@@ -83,6 +83,18 @@ func (c *Config) checkMarker(found *slide, hasAllFiles bool) error {
 	return failure
 }
 
+// isAddedAt reports whether the creation or the rename of path explains changedAt, the modification time of its directory.
+func isAddedAt(path string, changedAt int64) bool {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return false
+	}
+	isNear := func(eventAt int64) bool { return max(eventAt-changedAt, changedAt-eventAt) <= maxTimeDifference }
+	arrivedAt, createdAt := getArrivalTime(info), getCreationTime(path, info)
+	// Without a creation time, any later write may follow a creation at changedAt.
+	return isNear(arrivedAt) || isNear(createdAt) || createdAt <= 0 && arrivedAt > changedAt
+}
+
 // checkCopy returns an error if a copy that preserves times has brought the marker at path, has gone on, and may not have ended.
 // Some tools restore the time of a directory last. The others leave the time at which its last file has arrived.
 func (c *Config) checkCopy(found *slide, path string, marker fs.FileInfo) error {
@@ -90,7 +102,7 @@ func (c *Config) checkCopy(found *slide, path string, marker fs.FileInfo) error 
 	hasPreservedTime := arrivedAt > marker.ModTime().UnixNano()+maxTimeDifference
 	switch {
 	case found.lastDirectoryChangeAt <= arrivedAt || found.lastArrivalAt <= arrivedAt && !hasPreservedTime:
-	case found.lastDirectoryChangeAt > max(found.lastArrivalAt, arrivedAt)+maxTimeDifference:
+	case found.lastNonSystemChangeAt > max(found.lastArrivalAt, arrivedAt)+maxTimeDifference:
 		return fmt.Errorf("a file was removed after the marker %q had arrived, as by an interrupted copy; if the slide is whole, write the marker again", path)
 	case c.Watches && found.lastArrivalAt > arrivedAt && time.Since(time.Unix(0, found.lastArrivalAt)) < maxCopyPause:
 		return fmt.Errorf("files are still arriving after the marker %q", path)

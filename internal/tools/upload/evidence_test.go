@@ -206,6 +206,33 @@ func TestMarkerThatACopyBringsFirst(t *testing.T) {
 	})
 }
 
+func TestSystemFileIsNoRemoval(t *testing.T) {
+	for _, name := range []string{".DS_Store", "Thumbs.db", "@eaDir/thumbnail"} {
+		config := Config{Directory: writeNamedFiles(t, "case/pixels case/_SUCCESS"), Marker: tile.CompletionMarker}
+		directory, pause := filepath.Join(config.Directory, "case"), 3*time.Duration(maxTimeDifference)
+		for _, copied := range []string{"pixels", "_SUCCESS"} {
+			requireNoError(t, os.Chtimes(filepath.Join(directory, copied), time.Unix(1, 0), time.Unix(1, 0)))
+		}
+		time.Sleep(pause)
+		writeFiles(t, directory, map[string]string{name: "created"})
+		path := filepath.Join(directory, strings.TrimSuffix(name, "/thumbnail"))
+		info, err := os.Lstat(path)
+		requireNoError(t, err)
+		createdAt := getCreationTime(path, info)
+		addedAt := time.Unix(0, cmp.Or(max(createdAt, 0), getArrivalTime(info)))
+		requireNoError(t, os.Chtimes(directory, addedAt, addedAt))
+		requireCompletions(t, config, "p/case/")
+
+		time.Sleep(2 * pause)
+		requireNoError(t, os.Chtimes(path, time.Now(), time.Now()))
+		requireCompletions(t, config, "p/case/")
+		if createdAt > 0 { // A write to the system file does not hide an earlier removal.
+			requireNoError(t, os.Chtimes(directory, addedAt.Add(pause), addedAt.Add(pause)))
+			requireCompletions(t, config, "")
+		}
+	}
+}
+
 func TestDirectoryFollowsItsSubdirectories(t *testing.T) {
 	config := Config{Directory: createDirectory(t, map[string]string{"case/index.xml": "1", "case/a/b/pixels": "2", "case/d/pixels": "3"}), Watches: true}
 	writeFiles(t, config.Directory, map[string]string{"case/_SUCCESS": ""})

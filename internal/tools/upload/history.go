@@ -11,9 +11,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"stripeseal/internal/base/tile"
 )
 
 // This file keeps a watch from uploading again what was deleted or purged in the cluster, also after a restart.
@@ -26,6 +29,14 @@ const (
 )
 
 var errDeleted = errors.New("files were deleted in the cluster after their upload; to send them again, run upload without --watch")
+
+// metadataExtensions are in lower case.
+var metadataExtensions = []string{".xml", ".json", ".zmetadata", ".ini", ".txt", ".csv", ".log", ".yaml", ".yml", ".html"}
+
+// mayHavePixels is false for descriptors and metadata, which can change without a new scan, or stay unchanged in one.
+func mayHavePixels(member *file) bool {
+	return !tile.IsDescriptor(member.key) && !slices.Contains(metadataExtensions, strings.ToLower(filepath.Ext(member.key)))
+}
 
 // history is a directory with a record for each slide: the hashes of the file versions that were stored. It has no names.
 type history string
@@ -86,8 +97,9 @@ func (u *uploader) uploadWatchedGroup(ctx context.Context, slides []*slide) erro
 		found.setError(err)
 		records[index], tiles[index] = record, found.listTiles()
 		unchanged := selectFiles(tiles[index], func(member *file) bool { return record[member.computeHash()] })
-		// A slide in which a file was replaced is a new scan. Its old one is deleted to make room for it.
-		if len(unchanged) == len(record) || len(unchanged) == len(tiles[index]) || found.mayHoldOtherSlides() {
+		// A slide in which all pixel files were replaced is a new scan. Its old one is deleted to make room for it.
+		isNewScan := len(unchanged) < len(record) && slices.ContainsFunc(tiles[index], mayHavePixels) && !slices.ContainsFunc(unchanged, mayHavePixels)
+		if !isNewScan || found.mayHoldOtherSlides() {
 			recorded = append(recorded, unchanged...)
 		}
 	}

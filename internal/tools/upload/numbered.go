@@ -62,6 +62,7 @@ func (s *slide) addScannedDirectory(nested *slide) {
 	s.systemKeys = append(s.systemKeys, nested.systemKeys...)
 	s.setError(nested.getError())
 	s.lastArrivalAt, s.lastDirectoryChangeAt = max(s.lastArrivalAt, nested.lastArrivalAt), max(s.lastDirectoryChangeAt, nested.lastDirectoryChangeAt)
+	s.lastNonSystemChangeAt = max(s.lastNonSystemChangeAt, nested.lastNonSystemChangeAt)
 	for _, child := range nested.children {
 		if !child.isTree() && tile.GetLocalityPrefix(child.name) != child.name {
 			s.addScannedDirectory(child.scanSlide())

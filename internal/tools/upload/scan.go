@@ -101,6 +101,8 @@ type slide struct {
 	// lastArrivalAt is the latest getArrivalTime of its files and children, and lastDirectoryChangeAt the latest modification
 	// time of its directories.
 	lastArrivalAt, lastDirectoryChangeAt int64
+	// lastNonSystemChangeAt is lastDirectoryChangeAt without the directories whose last change has added a system entry.
+	lastNonSystemChangeAt int64
 	// children are the other slides directly inside a layoutDirectory.
 	children []source
 	// hasPyramid counts those in its numbered directories too. With that or hasNumberedSlide, its files belong to no slide.
@@ -177,7 +179,13 @@ func (s *slide) readDirectory(directory, prefix string) []fs.DirEntry {
 	}
 	s.setError(err)
 	if info, err := os.Stat(directory); err == nil {
-		s.lastDirectoryChangeAt = max(s.lastDirectoryChangeAt, info.ModTime().UnixNano())
+		changedAt := info.ModTime().UnixNano()
+		s.lastDirectoryChangeAt = max(s.lastDirectoryChangeAt, changedAt)
+		if !hasEntry(entries, func(name string) bool {
+			return isSystemName(name) && isAddedAt(filepath.Join(directory, name), changedAt)
+		}) {
+			s.lastNonSystemChangeAt = max(s.lastNonSystemChangeAt, changedAt)
+		}
 	}
 	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
 		isSystem := isSystemName(entry.Name())

@@ -50,8 +50,40 @@ func TestWatchDoesNotUploadADeletedSlideAgain(t *testing.T) {
 	gateway.requireKeys(t, "shared/b.svs")
 
 	writeFiles(t, config.Directory, map[string]string{"case/2.dcm": "another scan"})
+	gateway.runUpload(t, config, `skipped "case/"`)
+	gateway.requireKeys(t, "shared/b.svs")
+
+	writeFiles(t, config.Directory, map[string]string{"case/1.dcm": "another scan"})
 	gateway.runUpload(t, config, `completed "case/"`)
 	gateway.requireKeys(t, "case/1.dcm case/2.dcm case/_SUCCESS case/notes.txt shared/b.svs")
+}
+
+func TestWatchUploadsADeletedSlideOnlyAfterAllPixelsAreReplaced(t *testing.T) {
+	t.Parallel()
+	for name, isRewritten := range map[string]func(key string) bool{
+		"descriptor": func(key string) bool { return key == "S.dzi" },
+		"one tile":   func(key string) bool { return key == "S_files/0/0_0.jpeg" },
+		"all tiles":  func(key string) bool { return key != "S.dzi" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			gateway, files := startFakeGateway(t), newDeepZoomFiles()
+			config := Config{Directory: createDirectory(t, files), Watches: true, HistoryDirectory: t.TempDir()}
+			gateway.runUpload(t, config, `completed "S_files/"`)
+			gateway.deletePrefix("")
+			for key := range files {
+				if isRewritten(key) {
+					requireNoError(t, os.Chtimes(filepath.Join(config.Directory, key), time.Time{}, time.Unix(1, 0)))
+				}
+			}
+			gateway.runUpload(t, config, `ed "S_files/"`) // It is either skipped or completed.
+			if name == "all tiles" {
+				gateway.requireKeys(t, "S.dzi S_files/0/0_0.jpeg S_files/1/0_0.jpeg S_files/1/1_0.jpeg S_files/_SUCCESS")
+			} else {
+				gateway.requireKeys(t, "")
+			}
+		})
+	}
 }
 
 func TestHistoryForgetsOnlySlidesThatHaveLeft(t *testing.T) {
