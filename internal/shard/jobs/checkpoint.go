@@ -73,8 +73,6 @@ type Checkpointer struct {
 	refused        refusedRun
 	// peakBlockBytes is the greatest state.IndexTotals.Bytes in this term since the last base.
 	peakBlockBytes int64
-	// reservedChainBytes is the size of the chain for which the disks had space when the cluster was last not full.
-	reservedChainBytes int64
 }
 
 // checkpointPlan is the input of one task.
@@ -88,14 +86,12 @@ type checkpointPlan struct {
 	// isOnlyForMap means a run without records, which is written only if the map has changed.
 	isOnlyForMap bool
 	cause        device.Cause
-	// allowance bounds the stored bytes, unless isAwaited, which is the result of mayExceedAllowance.
+	// allowance bounds the stored bytes, unless a free waits for the run, which isAwaited means.
 	allowance int64
 	isAwaited bool
 	size      checkpointSize
 	// maxIncrementBytes is the size above which a run would exceed the quota, so that a base is written instead.
 	maxIncrementBytes int64
-	// maxChainBytes, unless 0, bounds the size of the chain after the run.
-	maxChainBytes int64
 }
 
 // scheduleCheckpoint starts a run if one is due. The caller holds the runner's lock.
@@ -104,10 +100,9 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	c.sizer.scheduleMeasurement(clusterMap)
 	status := c.state.GetCheckpointStatus()
 	c.peakBlockBytes = max(c.peakBlockBytes, c.state.GetTotals().Indexed.Bytes)
-	c.updateReservedChainBytes(clusterMap)
 	observation := c.observe(clusterMap, status)
 	isDue := c.pacer.Observe(observation) || c.isRequested || c.needsBase
-	isOverdue := status.OverwrittenIndex > observation.CoveredIndex && (observation.FreeDelay == 0 || c.getLag() >= clusterMap.Settings.ReclaimTime/2)
+	isOverdue := c.isOverwriteOverdue(status, observation.FreeDelay == 0, clusterMap.Settings.ReclaimTime)
 	isRecovered := c.isFirstRunOfGenerationDue()
 	isMapDue := c.observeMap(clusterMap)
 	if !c.runner.canStart(jobCheckpoint) {
@@ -120,10 +115,10 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 		plan := c.planRun(status, device.CauseCheckpoint)
 		if isRecovered {
 			plan.cause, plan.allowance = device.CauseRepair, math.MaxInt64
-		} else {
-			plan.maxChainBytes = c.getMaxChainBytes(clusterMap)
 		}
-		plan.isAwaited = c.isAwaitedByParent || c.mayExceedAllowance(status, observation.FreeDelay == 0, isOverdue)
+		// The frees after a split need a base of this shard and of each child. They exceed the allowance only for a purge, on full disks or beyond the space bound.
+		mayExceed := observation.FreeDelay == 0 || !c.isNarrowed() || c.retention.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes
+		plan.isAwaited = c.isAwaitedByParent || isOverdue || mayExceed && c.retention.isFreeWaiting()
 		isDelayed := c.refused.delaysRun(c.term.Now(), c.capacity.getReportedFillPercent(clusterMap), plan.size)
 		if (plan.allowance >= c.requiredBytes || plan.isAwaited) && !isDelayed {
 			c.startRun(plan, nil)
@@ -139,6 +134,16 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 // generation's checkpoints are kept until then. The caller holds the runner's lock.
 func (c *Checkpointer) isFirstRunOfGenerationDue() bool {
 	return clustermap.GetGeneration(c.term.Number) > 0 && !c.state.GetCheckpointStatus().Manifest.IsOfGeneration(c.term.Number)
+}
+
+// isOverwriteOverdue reports whether a run must exceed the allowance so that overwritten content is freed. That content
+// is never freed before the run, because the last checkpoint has no other for its key.
+func (c *Checkpointer) isOverwriteOverdue(status state.CheckpointStatus, isFreeUrgent bool, reclaimTime time.Duration) bool {
+	if status.OverwrittenIndex <= c.retention.getCheckpointedIndex() {
+		return false
+	}
+	isAfterSplit := c.isNarrowed() || !status.Manifest.HasRecords() && c.state.GetRangeState().Depth > 0
+	return isFreeUrgent || c.getLag() >= reclaimTime/2 && (!isAfterSplit || c.retention.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes)
 }
 
 // getLag is checkpoint.Pacer.GetLag, and includes the wait before this term. The caller holds the runner's lock.
@@ -243,9 +248,6 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 			Age: age, IsLoadStopped: c.node.Budget.isLoadStopped(),
 		}
 		usage.TurnoverBytes, usage.TurnoverBalance = totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
-		if status.OverwrittenIndex > c.retention.getCheckpointedIndex() || status.VacatedIndex > c.retention.getCheckpointedIndex() {
-			usage.WaitingBytes = c.retention.sumUnreferencedBytes()
-		}
 		plan.allowance = c.budget.GetAllowance(usage)
 	}
 	// The records of blocks are too large for their count to show the garbage in the chain.
@@ -264,7 +266,7 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 	run := &checkpointRun{environment: c.environment, checkpointPlan: plan, lastNumber: &c.lastNumber, sealer: c.sealer}
 	clusterMap, sample := c.term.Maps.GetMap(), c.sizer.startSample()
 	c.runner.start(task{kind: jobCheckpoint, run: run.writeCheckpoint, finish: func(err error) {
-		if run.isBase && (err == nil || errors.Is(err, errOverAllowance) || errors.Is(err, errNoSpaceForVersions)) {
+		if run.isBase && (err == nil || errors.Is(err, errOverAllowance)) {
 			c.sizer.finishSample(sample, cmp.Or(run.storedBytes, run.measuredBytes))
 		}
 		if err == nil {
@@ -278,8 +280,6 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 			}
 			if errors.Is(err, chunkstore.ErrFull) && len(run.parts) > 0 {
 				c.refused.recordRefusal(c.term.Now(), c.capacity.getReportedFillPercent(clusterMap), plan.size)
-			} else if errors.Is(err, errNoSpaceForVersions) {
-				c.refused.recordRefusal(c.term.Now(), c.capacity.getReportedFillPercent(clusterMap), c.sizer.estimateSize())
 			}
 			c.runner.postpone(jobCheckpoint, checkpointRetryDelay)
 		}

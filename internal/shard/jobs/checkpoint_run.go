@@ -29,10 +29,9 @@ const applyMargin = time.Second
 const narrowDataCount, narrowParityCount = 2, 2
 
 var (
-	errOverAllowance      = errors.New("the checkpoint would exceed the write budget, because keys and attributes are large beside the tiles")
-	errOverQuota          = errors.New("the run would take the space that is reserved for a base")
-	errNoSpaceForVersions = errors.New("the cluster is full, so the records of retained tiles get no checkpoint until they expire or capacity is added")
-	errUnreadableChain    = errors.New("the checkpoint is unreadable")
+	errOverAllowance   = errors.New("the checkpoint would exceed the write budget, because keys and attributes are large beside the tiles")
+	errOverQuota       = errors.New("the run would take the space that is reserved for a base")
+	errUnreadableChain = errors.New("the checkpoint is unreadable")
 )
 
 // checkpointRun is one task of a Checkpointer.
@@ -132,14 +131,10 @@ func (r *checkpointRun) measurePart(_ checkpoint.PartID, content []byte, _ bool)
 	return nil
 }
 
-// checkMeasuredBytes returns errOverQuota, errNoSpaceForVersions or errOverAllowance if a run of measuredBytes must not be written.
+// checkMeasuredBytes returns errOverQuota or errOverAllowance if a run of measuredBytes must not be written.
 func (r *checkpointRun) checkMeasuredBytes() error {
-	maxChainBytes := cmp.Or(r.maxChainBytes, math.MaxInt64)
-	if !r.isBase && r.measuredBytes > min(r.maxIncrementBytes, maxChainBytes-r.size.chainBytes) {
+	if !r.isBase && r.measuredBytes > r.maxIncrementBytes {
 		return errOverQuota
-	}
-	if r.measuredBytes > maxChainBytes {
-		return errNoSpaceForVersions
 	}
 	if !r.isAwaited && r.measuredBytes > r.allowance {
 		return errOverAllowance
@@ -154,7 +149,7 @@ func (r *checkpointRun) writeWithinLimits(encode func(partStore) (*checkpoint.Ma
 		quota.baseLock.Acquire(context.Background(), 1, sched.Forever)
 		defer quota.baseLock.Release(1)
 	}
-	if r.isBase && r.maxChainBytes == 0 && (r.isAwaited || r.allowance == math.MaxInt64) {
+	if r.isBase && (r.isAwaited || r.allowance == math.MaxInt64) {
 		return encode(r.storePart)
 	}
 	r.measuredBytes = 0

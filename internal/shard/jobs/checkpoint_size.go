@@ -36,14 +36,12 @@ type checkpointSizer struct {
 	isStarted           bool
 }
 
-// baseSample is the size of a base, with the shard's tile count, checkpoint.KeyLog.GetChangedBytes and
-// state.VersionTotals.EntryBytes at its start.
-type baseSample struct{ baseBytes, tileCount, changedBytes, versionBytes int64 }
+// baseSample is the size of a base, with the shard's tile count and checkpoint.KeyLog.GetChangedBytes at its start.
+type baseSample struct{ baseBytes, tileCount, changedBytes int64 }
 
 // startSample returns a sample without baseBytes.
 func (s *checkpointSizer) startSample() baseSample {
-	totals := s.state.GetTotals()
-	return baseSample{tileCount: totals.CountTileRecords(), changedBytes: s.state.GetKeyLog().GetChangedBytes(), versionBytes: totals.Versions.EntryBytes}
+	return baseSample{tileCount: s.state.GetTotals().CountTileRecords(), changedBytes: s.state.GetKeyLog().GetChangedBytes()}
 }
 
 func (s *checkpointSizer) finishSample(sample baseSample, baseBytes int64) {
@@ -53,9 +51,7 @@ func (s *checkpointSizer) finishSample(sample baseSample, baseBytes int64) {
 
 // getMaxErrorBytes bounds the change of a base's size since the last sample.
 func (s *checkpointSizer) getMaxErrorBytes() int64 {
-	// The key log does not have the size of a deleted record.
-	expiredBytes := max(s.last.versionBytes-s.state.GetTotals().Versions.EntryBytes, 0)
-	return s.inheritedErrorBytes + maxStripeCost*(s.state.GetKeyLog().GetChangedBytes()-s.last.changedBytes+expiredBytes)
+	return s.inheritedErrorBytes + maxStripeCost*(s.state.GetKeyLog().GetChangedBytes()-s.last.changedBytes)
 }
 
 // estimateSize assumes that the tiles since the last sample have records of the same mean size.

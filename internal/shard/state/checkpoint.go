@@ -35,8 +35,6 @@ type CheckpointStatus struct {
 	// OverwrittenIndex is at least the VacatedIndex of each segment that a write has emptied, and the index of
 	// each overwrite of a large object. It is not stored.
 	OverwrittenIndex uint64
-	// ObjectOverwrittenIndex is at least the index of each overwrite of a large object. It is not stored.
-	ObjectOverwrittenIndex uint64
 	// WaitingSince is the Unix milliseconds of the first urgent write that the checkpoint lacks, or 0.
 	WaitingSince int64
 	checkpoint.Activity
@@ -166,7 +164,6 @@ func (c *applyContext) markVacated(id chunkstore.SegmentID) {
 // noteRemovedEntry keeps the segment of an overwritten tile for the last checkpoint, which lacks the new content.
 func (c *applyContext) noteRemovedEntry(entry *tileindex.Entry, isOverwritten bool) {
 	if isOverwritten && isLargeObject(entry) {
-		c.checkpoints.ObjectOverwrittenIndex = c.checkpoints.entryIndex
 		c.checkpoints.OverwrittenIndex, c.checkpoints.lastOverwriteIndex = c.checkpoints.entryIndex, c.checkpoints.entryIndex
 	}
 	if entry.Location.IsSealed() {
@@ -253,7 +250,7 @@ func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
 			s.SpentBytes, s.Manifest = int64(reader.Uvarint()), checkpoint.ReadManifest(reader)
 		})
 	}
-	s.lastOverwriteIndex, s.ObjectOverwrittenIndex = s.OverwrittenIndex, s.OverwrittenIndex
+	s.lastOverwriteIndex = s.OverwrittenIndex
 	m.segments.setMaxVacatedIndex(max(s.VacatedIndex, s.OverwrittenIndex))
 	s.keyLog.Reset(s.ChangeIndex)
 	s.committedIndex.Store(appliedIndex)

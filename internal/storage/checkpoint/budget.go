@@ -20,8 +20,6 @@ type Usage struct {
 	// TurnoverBytes is the size of the last turnover, and TurnoverBalance what its seals have earned and nothing has spent.
 	TurnoverBytes, TurnoverBalance int64
 	LiveBytes, StagedBytes         int64
-	// WaitingBytes is the dead tiles whose free waits for the next run.
-	WaitingBytes int64
 	// Age is the time since the last run.
 	Age time.Duration
 	// IsLoadStopped lifts the limit of the turnover, which would never end.
@@ -49,18 +47,8 @@ func (b *Budget) GetAllowance(usage Usage) int64 {
 	b.reserveBytes += computeEarned(max(usage.LogicalBytes-b.previous.LogicalBytes, 0)) - (usage.SpentBytes - b.previous.SpentBytes)
 	b.reserveBytes, b.previous = min(b.reserveBytes, usage.TurnoverBytes*reservePercent/100), usage
 	fundedBytes := computeEarned(usage.LogicalBytes) - usage.SpentBytes
-	// A turnover of dead tiles lifts the limit too, because a run that exceeds a turnover's budget would never free them.
-	if !usage.IsLoadStopped && usage.WaitingBytes <= usage.LiveBytes {
+	if !usage.IsLoadStopped {
 		fundedBytes = min(fundedBytes, max(usage.TurnoverBalance+computeEarned(usage.StagedBytes), b.reserveBytes))
-	} else if !usage.IsLoadStopped {
-		fundedBytes = min(fundedBytes, computeEarned(usage.LiveBytes+usage.WaitingBytes))
 	}
 	return max(fundedBytes, 0) + minAllowance + allowanceRate*int64(usage.Age/time.Second)
-}
-
-// ExceedsSpaceBound reports whether waitingBytes of dead tiles have the share of the shard that makes a segment
-// self-paying, at the last Usage. That is at most 95%.
-func (b *Budget) ExceedsSpaceBound(waitingBytes int64) bool {
-	const minCreditRatio = 0.1
-	return max(budgetRatio-b.previous.SealCost, minCreditRatio)*float64(waitingBytes) >= b.previous.SealCost*float64(b.previous.LiveBytes)
 }

@@ -11,8 +11,11 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
+	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
+
+const amplificationFailurePattern = `amplification is [\d.]+x, expected at most 2.0x`
 
 // steadyMix is a load whose rounds each write one slide and expire the oldest.
 type steadyMix struct {
@@ -133,22 +136,26 @@ func TestRelabeledSlidesStayWithinTheAmplificationLimit(t *testing.T) {
 
 func TestRescansWithLargeMetadataStayWithinTheAmplificationLimit(t *testing.T) {
 	t.Parallel()
-	checkSteadyMix(t, 0, steadyMix{slideCount: 12, tileCount: 200, tileSize: 6000, metadataSize: 2000, rescanInterval: 4, roundTime: 3 * time.Second})
+	knownbug.ExpectFailure(t, amplificationFailurePattern, func(t *testing.T) {
+		checkSteadyMix(t, 0, steadyMix{slideCount: 12, tileCount: 200, tileSize: 6000, metadataSize: 2000, rescanInterval: 4, roundTime: 3 * time.Second})
+	})
 }
 
 func TestRandomSteadyMixesStayWithinTheAmplificationLimit(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 1, 3, func(t *testing.T, seed uint64) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		mix := steadyMix{
-			slideCount: 10, tileSize: choose(random, 300, 1000, 6000, 24_000), metadataSize: choose(random, 0, 0, 100, 2000),
-			rescanInterval: choose(random, 0, 2, 4), undeletePeriod: choose(random, 0, 8*time.Second), roundTime: 4 * time.Second,
-			deleteRoundCount: choose(random, 0, 1, 4), isSplit: random.IntN(3) == 0, allowsBursts: true,
-		}
-		if mix.tileCount = min(1_200_000/mix.tileSize, 1500); mix.tileCount <= 50 {
-			mix.labelSize = choose(random, 0, 380, 2000)
-		}
-		checkSteadyMix(t, seed, mix)
+	knownbug.ExpectFailure(t, amplificationFailurePattern, func(t *testing.T) {
+		runSeeds(t, 1, 3, func(t *testing.T, seed uint64) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			mix := steadyMix{
+				slideCount: 10, tileSize: choose(random, 300, 1000, 6000, 24_000), metadataSize: choose(random, 0, 0, 100, 2000),
+				rescanInterval: choose(random, 0, 2, 4), undeletePeriod: choose(random, 0, 8*time.Second), roundTime: 4 * time.Second,
+				deleteRoundCount: choose(random, 0, 1, 4), isSplit: random.IntN(3) == 0, allowsBursts: true,
+			}
+			if mix.tileCount = min(1_200_000/mix.tileSize, 1500); mix.tileCount <= 50 {
+				mix.labelSize = choose(random, 0, 380, 2000)
+			}
+			checkSteadyMix(t, seed, mix)
+		})
 	})
 }
 
@@ -193,29 +200,31 @@ func (r *trial) deleteKeysPaced(keys []string, duration time.Duration) {
 // The deletes turn indexed tiles into records that need three times the reserve of the disks.
 func TestFullClusterReclaimsAfterAnUndeletePeriod(t *testing.T) {
 	t.Parallel()
-	const reclaimTime, undeletePeriod = 8 * time.Second, 36 * time.Second
-	runSeeds(t, 0, 0, func(t *testing.T, seed uint64) {
-		settings := clustermap.Settings{ReclaimTime: reclaimTime, SlideIndexDelay: time.Second, ChunkSize: 32 << 10}
-		runTrial(t, simcluster.Options{Seed: seed, NodeCount: 12, ShardCount: 2, CapacitySize: 6 << 20, Settings: settings}, func(r *trial) {
-			r.setMixUndeletePeriod(undeletePeriod)
-			mix := steadyMix{tileCount: 200, tileSize: 6000, metadataSize: 2000}
-			var keys []string
-			slide := 0
-			for ; r.GetStatus().FullShardCount == 0; slide++ {
-				keys = append(keys, r.putMixSlide(mix, slide)...)
-				r.Sleep(time.Second)
-			}
-			r.random.Shuffle(len(keys), func(a, b int) { keys[a], keys[b] = keys[b], keys[a] })
-			r.deleteKeysPaced(keys[:len(keys)*6/10], 30*time.Second)
-			r.WaitForStatus("the expiry of the retained tiles", 3*undeletePeriod, func(current *status.Status) bool { return current.RetainedBytes == 0 })
-			deadline := r.World.Now() + 6*reclaimTime
-			for storedCount := 0; storedCount < len(keys)/5; slide++ {
-				if current := r.GetStatus(); r.World.Now() > deadline {
-					r.Fatalf("%d tiles were accepted after the expiry, with %d dead bytes and checkpoints of %d", storedCount, current.DeadBytes, current.CheckpointBytes)
+	knownbug.ExpectFailure(t, `tiles were accepted after the expiry`, func(t *testing.T) {
+		const reclaimTime, undeletePeriod = 8 * time.Second, 36 * time.Second
+		runSeeds(t, 0, 0, func(t *testing.T, seed uint64) {
+			settings := clustermap.Settings{ReclaimTime: reclaimTime, SlideIndexDelay: time.Second, ChunkSize: 32 << 10}
+			runTrial(t, simcluster.Options{Seed: seed, NodeCount: 12, ShardCount: 2, CapacitySize: 6 << 20, Settings: settings}, func(r *trial) {
+				r.setMixUndeletePeriod(undeletePeriod)
+				mix := steadyMix{tileCount: 200, tileSize: 6000, metadataSize: 2000}
+				var keys []string
+				slide := 0
+				for ; r.GetStatus().FullShardCount == 0; slide++ {
+					keys = append(keys, r.putMixSlide(mix, slide)...)
+					r.Sleep(time.Second)
 				}
-				storedCount += len(r.putMixSlide(mix, slide))
-				r.Sleep(time.Second)
-			}
+				r.random.Shuffle(len(keys), func(a, b int) { keys[a], keys[b] = keys[b], keys[a] })
+				r.deleteKeysPaced(keys[:len(keys)*6/10], 30*time.Second)
+				r.WaitForStatus("the expiry of the retained tiles", 3*undeletePeriod, func(current *status.Status) bool { return current.RetainedBytes == 0 })
+				deadline := r.World.Now() + 6*reclaimTime
+				for storedCount := 0; storedCount < len(keys)/5; slide++ {
+					if current := r.GetStatus(); r.World.Now() > deadline {
+						r.Fatalf("%d tiles were accepted after the expiry, with %d dead bytes and checkpoints of %d", storedCount, current.DeadBytes, current.CheckpointBytes)
+					}
+					storedCount += len(r.putMixSlide(mix, slide))
+					r.Sleep(time.Second)
+				}
+			})
 		})
 	})
 }

@@ -1,9 +1,20 @@
 # Rescans lifted the budget of a shard's whole checkpoint
 
+**Open. The attempt below failed and was reverted** (it is in cc14a1f1 and c94a661d).
+
+- **Why it failed:** a second tester, a model, erased all SSDs under the rescan load, and `recover` lost the whole shard (10,600 of 10,600 tiles), where 35b706de lost the last 4 s.
+  A run of such records costs more than its tiles earn, so the deficit grows with each write. The overdue overwrite was the only bound on the lag, and the attempt removed it. That is worse than 2.2x.
+- **Also reverted:** the rule that the free of a listing table forces no checkpoint. It removed another bound on the lag (read, not run).
+- **Older, and open:** without overwrites, 35b706de writes no checkpoint under that load either. No fix was tried, and it has no test.
+- **Now:** both tests below are expected to fail. The rescans write 2.15x in the simulation, and two of the three random mixes 2.03x and 2.21x.
+- **Next to try:** bound the lag whatever the budget, and make the run cheaper by referring to the attributes in listing tables and trailers.
+
+## The bug and the reverted attempt
+
 - **Found by:** a tester, a model.
 - **Showed as:** 2.22x in a steady load of 6 KB tiles with 2 KB of metadata, of which every fourth slide was written again.
 - **Cause:** once one overwritten segment had waited T/2, the next run ignored its allowance. That run has all changed records of the shard. Any other waiting free did the same at once.
-- **Fix:** one rule, `mayExceedAllowance`. Under load a free waits for the allowance, until the space to free is the dead share of a self-paying segment.
+- **Attempt:** one rule, `mayExceedAllowance`. Under load a free waits for the allowance, until the space to free is the dead share of a self-paying segment.
   Once it exceeds the live bytes, the allowance includes the unspent earnings of earlier turnovers.
   Purges, nearly full disks and a stopped load lift the allowance as before.
 - **Failed on the way:** lifting the allowance once the dead tiles had earned the run's last measured size. That size was stale, and a random mix wrote 2.92x. Listing tables also spent those earnings.
