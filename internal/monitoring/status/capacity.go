@@ -75,7 +75,7 @@ func (s *Status) addCapacityWarnings() {
 		s.addWarning("stripes can fill only %s of the capacity disks, because a node holds one chunk of each; spread the disks more evenly, or add large nodes", FormatPercent(usableBytes, sizeBytes))
 	}
 	if usableBytes > 0 && 100*float64(usedBytes)/float64(usableBytes) >= compaction.PressureFillPercent {
-		s.addWarning("the capacity disks are %s full, so compaction may now exceed 2.0x; %s", FormatPercent(usedBytes, usableBytes), s.formatSpaceRemedies())
+		s.addWarning("the capacity disks are %s full; %s; compaction may now exceed 2.0x", FormatPercent(usedBytes, usableBytes), s.formatSpaceRemedies())
 	}
 	if ids := s.listNodeIDs(func(node *Node) bool { return node.IsFileSystemFull && node.State == clustermap.NodeUp }); len(ids) > 0 {
 		s.addWarning("the file systems of the capacity disks are full on %s; free space on them", formatNodeIDs(ids))
