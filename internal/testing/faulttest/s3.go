@@ -45,6 +45,10 @@ func newS3Connection(target Target, nodeID int) *s3Connection {
 
 func (c *s3Connection) Close() {
 	if c.connection != nil {
+		// A child of this process shares the socket from its fork to its exec, so Close alone may send no FIN.
+		if socket, isDirect := c.connection.(*net.TCPConn); isDirect {
+			_, _ = socket.CloseRead(), socket.CloseWrite() // They fail only after a reset.
+		}
 		c.connection.Close()
 		c.connection = nil
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/cluster/router"
@@ -43,7 +44,9 @@ func (p *sitePair) runOneRound(afterRequest func(*http.Request)) {
 		forwardAndCall(writer, request, forward, func() { afterRequest(request) })
 		return true
 	}))
-	previous := p.getBackup().CompleteUntil
+	// The last save of a stopped follower can still advance the time, but not past this one.
+	previous := time.Now()
+	time.Sleep(2 * clock.Tolerance) // The time of a round is up to that before its start.
 	running := p.startFollower(func(job *Follow) { job.Interval = time.Hour })
 	p.waitForBackup("the round has ended", func(backup status.Backup) bool { return backup.CompleteUntil.After(previous) })
 	requireNoError(p.t, running.stop())
