@@ -130,6 +130,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 - [Baseline](measurements/baseline.md)
 - [What the correctness fixes cost together](measurements/cost-of-fixes.md)
+- [What the fixes of level 4 cost](measurements/cost-of-level-4.md)
 - [Figures of earlier versions that were not repeated](measurements/earlier-figures.md)
 - [Separate machines at level 3](measurements/fleet-level-3.md)
 - [Separate machines through S3 with TLS](measurements/fleet-through-s3.md)
@@ -147,6 +148,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [What separate machines showed](measurements/separate-machines.md)
 - [The shared cases at level 3](measurements/shared-cases-level-3.md)
 - [Both tables of targets, on version 3](measurements/targets.md)
+- [Where the time goes: 35b706de on 600 machines](measurements/where-the-time-goes.md)
 - [The whole peak on one machine](measurements/whole-peak.md)
 
 ## Bugs
@@ -157,8 +159,12 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 - [Any credential read all buckets and their rules through the Go client](bugs/access/client-reads-foreign-buckets.md)
 - [A node that could not learn of a revocation honored the credential indefinitely](bugs/access/cut-off-node-honors-revoked-credential.md)
+- [An empty `--prefix` or `--bucket` gave a credential no limit](bugs/access/empty-scope-grants-everything.md)
+- [Three flags refused `30d`, `010` was 8, and a replacement lacked the balancer's name](bugs/access/flag-values-and-shared-names.md)
 - [A flood of connections closed those of other callers (row 52)](bugs/access/flood-closes-other-connections.md)
+- [Clocks that were set back reopened Zarr's grace time under a lock](bugs/access/grace-time-reopens.md)
 - [During an upgrade, `--expires` made a credential that never expired](bugs/access/mixed-release-drops-credential-expiry.md)
+- [Concurrent object lock calls shortened a retention](bugs/access/object-lock-race.md)
 - [A version 1 node that missed the finalization honored revoked credentials](bugs/access/old-release-node-ignores-revocation.md)
 - [The bodies of one machine locked out every other machine with the same credential](bugs/access/one-address-excludes-its-credential.md)
 - [A credential without `delete` destroyed a large object](bugs/access/piece-delete-bypasses-verb.md)
@@ -168,6 +174,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A Version 2 URL of one study's listing listed every study](bugs/access/presigned-listing-ignores-prefix.md)
 - [A presigned PUT did not verify `x-amz-content-sha256`](bugs/access/presigned-put-ignores-sha256.md)
 - [A Version 2 presigned URL read other objects](bugs/access/presigned-url-reads-archive.md)
+- [Records of uploads and self-copies evaded a quota](bugs/access/records-and-self-copies-evade-a-quota.md)
 - [A revocation with an unknown outcome stored a secret key in the audit log](bugs/access/revoke-logs-secret-key.md)
 - [A revoked administrator could create a credential when a partition ended](bugs/access/revoked-administrator-acts-after-partition.md)
 - [A revoked administrator could start a forced recovery on nodes that were cut off](bugs/access/revoked-administrator-fences-majority.md)
@@ -190,9 +197,34 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`audit --slide study-10` showed the hold and the purge of `study-1`](bugs/audit/audit-shows-acts-on-shorter-name.md)
 - [An orderly stop of the cluster lost the last records of Go clients](bugs/audit/cluster-stop-loses-audit-records.md)
 - [A denied purge left no audit record](bugs/audit/denied-purge-is-not-audited.md)
+- [The audit log omits a follower's acts](bugs/audit/follower-acts-are-not-audited.md)
 - [A lost batch of the audit log hid the gaps in it](bugs/audit/lost-batch-hides-audit-gap.md)
 - [`node remove` dropped the node's last audit records](bugs/audit/node-removal-loses-audit-records.md)
+- [The audit log lost or hid restores](bugs/audit/restore-records.md)
 - [A second recovery removed the audit gap of the first](bugs/audit/second-recovery-hides-audit-gap.md)
+
+### backup
+
+- [`complete_until` passes changes that the backup lacks](bugs/backup/complete-until-passes-unfinished-work.md)
+- [A copied purge erases a tile that is deleted while it runs](bugs/backup/copied-purge-erases-later-delete.md)
+- [The failback to a rebuilt main site drops every legal hold](bugs/backup/failback-drops-legal-holds.md)
+- [`backup failover` hides a suspension, and enables revoked credentials](bugs/backup/failover-hides-suspension.md)
+- [Deleted tiles return to the backup](bugs/backup/follower-restores-deleted-tiles.md)
+- [A follower copies again every tile of a plain import](bugs/backup/follower-rewrites-imported-tiles.md)
+- [A follower without a cursor deletes what a replaced source lacks](bugs/backup/follower-without-cursor-mirrors-any-source.md)
+- [Followers in both directions delete new tiles at both sites](bugs/backup/followers-in-a-cycle.md)
+- [An outage during Zarr's grace time stops the backup for the whole retention](bugs/backup/late-zarr-metadata-stops-backup.md)
+- [A mass delete empties the backup without a suspension](bugs/backup/mass-delete-guard-estimates.md)
+- [Puts in the root suspend a follower that copies numbered directories under a prefix](bugs/backup/numbered-directories-under-a-prefix.md)
+- [One gateway with an expired certificate stops the backup](bugs/backup/one-expired-certificate-stops-backup.md)
+- [A backup at its quota never copies the deletes that would free it](bugs/backup/quota-stops-backup.md)
+- [A renamed tile is missing from the backup under both names](bugs/backup/renamed-tile-missing-under-both-names.md)
+- [Under the shipped unit, two followers keep replacing each other](bugs/backup/replaced-follower-restarts.md)
+- [A copied retention denies the changes that preceded it](bugs/backup/retention-precedes-earlier-changes.md)
+- [The failover of a second bucket enables a revoked credential](bugs/backup/second-failover-enables-revoked-credential.md)
+- [`--apply-settings` discards a lock that it cannot set](bugs/backup/settings-discard-the-lock.md)
+- [A suspended follower drops overwrites if the source's clock is ahead](bugs/backup/suspended-follower-drops-overwrites.md)
+- [A failed copy of a hold's release drops the deletes after it](bugs/backup/unread-release-drops-deletes.md)
 
 ### checkpoints
 
@@ -204,6 +236,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A shard without tiles kept a short chain of checkpoints](bugs/checkpoints/empty-shard-keeps-checkpoint-chain.md)
 - [Segments that the last checkpoint named were freed while checkpoints failed](bugs/checkpoints/failing-checkpoints-release-frees.md)
 - [A small overwrite after a split forced whole checkpoints](bugs/checkpoints/free-after-split-forces-checkpoints.md)
+- [Rescans lifted the budget of a shard's whole checkpoint](bugs/checkpoints/frees-lift-the-checkpoint-budget.md)
 - [A full cluster freed nothing while its checkpoint did not fit](bugs/checkpoints/full-cluster-waits-for-checkpoint.md)
 - [After a split, a full cluster freed nothing while the child's checkpoint did not fit](bugs/checkpoints/full-cluster-waits-for-child-checkpoint.md)
 - [Each leader change reset the checkpoint lag](bugs/checkpoints/leader-change-resets-checkpoint-lag.md)
@@ -211,6 +244,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An overwrite freed the segments that the last checkpoint names](bugs/checkpoints/overwrite-frees-checkpointed-segments.md)
 - [A rebalance left checkpoints with two parity chunks (B18)](bugs/checkpoints/rebalance-skips-checkpoint-parity.md)
 - [A restart caused a needless checkpoint](bugs/checkpoints/replay-dates-changes-by-batch.md)
+- [A split's child stopped reclaiming after a large delete](bugs/checkpoints/split-child-loses-its-earnings.md)
 - [A recovery used an uncommitted checkpoint whose segments a full cluster had freed](bugs/checkpoints/uncommitted-checkpoint-names-freed-segments.md)
 
 ### cluster
@@ -240,6 +274,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A node with an empty SSD took its ID from its address (B11)](bugs/cluster/empty-node-joins-by-address.md)
 - [Silent connections made a node exit at its limit of open files (F3)](bugs/cluster/exit-at-open-file-limit.md)
 - [Segments that could not be repaired or compacted stopped all others](bugs/cluster/failing-segments-starve-others.md)
+- [Feed readers that caught up deposed leaders](bugs/cluster/feed-readers-depose-leaders.md)
 - [Fenced members, and nodes on their old SSDs, kept serving](bugs/cluster/fenced-members-keep-serving.md)
 - [A control leader of version 2 never cleared `IsFileSystemFull`](bugs/cluster/file-system-flag-stays-under-earlier-leader.md)
 - [`check-stop` refused the rolling restart of five nodes](bugs/cluster/five-node-rolling-restart-refused.md)
@@ -261,9 +296,11 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A minority acted without a lease](bugs/cluster/minority-acts-without-a-lease.md)
 - [Without the control group, a minority refuses shards that have a quorum](bugs/cluster/minority-refuses-shards-with-quorum.md)
 - [A node that started under a new control leader refused requests](bugs/cluster/new-control-leader-gives-no-lease.md)
+- [A node hold fired `StripesealRepairStalled`](bugs/cluster/node-hold-fires-repair-stalled.md)
 - [A leader of version 2 freed compacted stripes after a recovery](bugs/cluster/old-leader-frees-compacted-stripes.md)
 - [A delayed seal committed chunks on removed nodes (B3)](bugs/cluster/open-stripe-commits-on-removed-nodes.md)
 - [After a recovery, the orphan sweep freed the only copies of moved chunks (D4)](bugs/cluster/orphan-sweep-frees-only-copy.md)
+- [`status --json` printed partial sums of the retained tiles](bugs/cluster/partial-retained-totals.md)
 - [One rack held three of five voters (B17)](bugs/cluster/rack-holds-a-quorum.md)
 - [After a lost rack's repair, only a manual rebalance restored the rack limit (row 65)](bugs/cluster/rack-limit-not-restored.md)
 - [A denied or refused DeleteBucket destroys parts (E4)](bugs/cluster/refused-bucket-delete-aborts-uploads.md)
@@ -277,11 +314,13 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The largest `--repair-delay` made every node lost (F18)](bugs/cluster/repair-delay-overflows.md)
 - [A move that makes room for a repair always chose the same node](bugs/cluster/repair-move-repeats-refusing-node.md)
 - [A restarted node got no chunks for 5 s](bugs/cluster/restarted-node-avoided.md)
+- [Near saturation, slow verdicts and the limiter failed more requests than version 2.1](bugs/cluster/saturation-fails-more-than-version-2.md)
 - [A scan timed out while two working nodes were demoted](bugs/cluster/scan-decodes-around-flapping-nodes.md)
 - [A failover took three terms, and a waiting put was refused](bugs/cluster/second-handover-after-election.md)
 - [Time on a slow link still used up the Go client's timeout](bugs/cluster/slow-link-uses-up-timeout.md)
 - [Half a shard was unavailable after a handoff without the control group](bugs/cluster/split-without-control-group.md)
 - [Another client missed the deletion of a bucket for 30 s (row 25)](bugs/cluster/stale-client-misses-bucket-deletion.md)
+- [`status` said `unavailable` while requests succeeded, and overstated the control group](bugs/cluster/status-misjudges-late-reports.md)
 - [`status` printed a rack's escape sequences](bugs/cluster/status-prints-escape-sequences.md)
 - [Stopping drained nodes stopped the cluster](bugs/cluster/stopped-drained-nodes-stop-service.md)
 - [`status` overstates the survivable failures](bugs/cluster/survivable-failures-overstated.md)
@@ -294,6 +333,25 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An upgraded node stopped serving while the control group was down](bugs/cluster/upgraded-node-stops-without-control-group.md)
 - [Four wrong figures in `status` (N10)](bugs/cluster/wrong-status-figures.md)
 
+### completion
+
+- [A restarted reader of the feed missed deletes](bugs/completion/feed-readers-missed-deletes.md)
+- [`upgrade finalize` completed slides whose tiles had been deleted](bugs/completion/finalization-completed-slides-after-deletes.md)
+- [A marker completed a later change, or was acknowledged before its slide was complete](bugs/completion/marker-completed-a-later-change.md)
+- [Numbered directories were completed together, or lost their markers](bugs/completion/numbered-siblings-completed-together.md)
+- [Python's `require_complete` missed changes, and refused complete slides](bugs/completion/python-require-complete.md)
+- [A system file kept `upload` from storing a marked slide](bugs/completion/system-file-stops-watch.md)
+- [`upload` took "cannot tell" for "finished"](bugs/completion/upload-accepts-unknown-as-finished.md)
+- [`upload` completed a slide of two specimens, or one that was deleted meanwhile](bugs/completion/upload-completed-mixed-or-deleted-slide.md)
+- [`upload` completed a directory without the pixels in its subdirectories](bugs/completion/upload-completes-directory-without-pixels.md)
+- [`upload` failed on a slow link, and after one stalled part](bugs/completion/upload-fails-on-slow-link.md)
+- [`upload` misjudged the stored tiles that had no local file](bugs/completion/upload-misjudges-other-tiles.md)
+- [`upload` replaced a tile that had lost its ETag with any bytes](bugs/completion/upload-replaces-tile-without-etag.md)
+- [`upload --watch` completed a slide before its marker, or during its copy](bugs/completion/watch-completes-during-copy.md)
+- [`upload --watch` never uploaded some slides](bugs/completion/watch-is-starved.md)
+- [`upload --watch` uploaded a purged slide again after one file had changed](bugs/completion/watch-uploads-erased-slide-after-edit.md)
+- [`upload --watch` uploaded an erased slide again](bugs/completion/watch-uploads-erased-slide.md)
+
 ### devices
 
 - [A bad region in the free space of a raw device failed the whole disk at its next start](bugs/devices/bad-free-space-fails-a-disk.md)
@@ -304,7 +362,9 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A corrupt fragment that the node had found was not restored (B6)](bugs/devices/corrupt-fragment-not-restored.md)
 - [Damage to the last second of three journals passed for torn writes (rows 17 and 68)](bugs/devices/damaged-last-frame.md)
 - [A deleted index manifest or table counted as healthy](bugs/devices/deleted-index-file-stays-healthy.md)
+- [A node formatted the empty mount point of a disk](bugs/devices/empty-mount-point-is-formatted.md)
 - [After ENOSPC at a sync, a concurrent chunk write was acknowledged but not stored (B7)](bugs/devices/failed-sync-acknowledges-chunk.md)
+- [A hole in a new journal file went unnoticed](bugs/devices/hole-in-a-new-journal-file.md)
 - [A hung capacity disk kept a node with a new SSD from joining](bugs/devices/hung-disk-blocks-join.md)
 - [A hung capacity disk blocked its node's start, and during a drain its frees (row 32)](bugs/devices/hung-disk-blocks-start-and-frees.md)
 - [A leader whose SSD hung kept its shards, and their reads failed (F13)](bugs/devices/hung-ssd-fails-reads.md)
@@ -320,7 +380,9 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An old copy of an SSD voted while its witnesses were down (row 5)](bugs/devices/old-ssd-undetected.md)
 - [Concurrent reads of one bad sector failed a whole disk](bugs/devices/one-bad-sector-fails-a-disk.md)
 - [`status` showed "or any one rack" while three voters could share a rack](bugs/devices/rack-labels-sometimes-leave-three-voters.md)
+- [A raw device had no copy of its slot table for up to hours](bugs/devices/raw-device-lacks-table-copy.md)
 - [`may_format` formatted a raw disk that held chunks (B9)](bugs/devices/raw-disk-with-chunks-formatted.md)
+- [A disk that refused writes under load stopped serving reads](bugs/devices/read-only-disk-stops-reads.md)
 - [A readmitted node refused its own disk](bugs/devices/readmitted-node-refuses-own-disk.md)
 - [A slot table rebuild discarded chunks with damaged headers (row 16)](bugs/devices/rebuild-discards-headerless-chunks.md)
 - [A refused reload took a disk out of service (B20)](bugs/devices/refused-reload-fails-disk.md)
@@ -336,10 +398,13 @@ Each entry describes the code at its time, so older ones have earlier package pa
 ### flaky-tests
 
 - [A test of the compaction scheduler could wait for ever](bugs/flaky-tests/compaction-scheduler-test.md)
+- [Concurrent steps of CI starved the clusters of the package tests](bugs/flaky-tests/concurrent-ci-steps-starve-clusters.md)
 - [TestDisksAreChangedUnderLoad failed now and then](bugs/flaky-tests/disk-change-test.md)
 - [A purge test counted a table without records](bugs/flaky-tests/erase-pattern-table-count.md)
 - [The check of DeleteObjects through Node's fetch could get a 503](bugs/flaky-tests/fetch-delete-check.md)
+- [`TestFollow/rescan` saw a stale tile after its round](bugs/flaky-tests/follower-round-ends-early.md)
 - [`TestImportBucket/reads` timed out on its own mock source](bugs/flaky-tests/import-failed-reads.md)
+- [An abandoned put of the fault harness replaced a later one](bugs/flaky-tests/inherited-socket-hides-a-close.md)
 - [`TestSlowReadersYieldTheirMemory` failed now and then](bugs/flaky-tests/slow-reader-test.md)
 - [Two new tests with wall-clock limits failed now and then](bugs/flaky-tests/time-to-error-test.md)
 
@@ -352,6 +417,8 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An early refusal of a large PUT reached a slow sender as a broken pipe](bugs/gateway/early-refusal-resets-connection.md)
 - [The entry cache evicted before it was two thirds full](bugs/gateway/entry-cache-evicts-early.md)
 - [An equal put over an unreadable held tile was acknowledged](bugs/gateway/equal-put-keeps-unreadable-tile.md)
+- [Each connection kept its last page of the feed in memory](bugs/gateway/feed-pages-stay-in-memory.md)
+- [The shipped HAProxy files stalled requests after a machine's failure](bugs/gateway/haproxy-files-stall.md)
 - [The HAProxy configuration rejected a browser's certificate](bugs/gateway/haproxy-rejects-s3-certificate.md)
 - [Overlapping or mixed-case `s3_domains` selected the wrong bucket](bugs/gateway/host-name-selects-wrong-bucket.md)
 - [An interrupted download was logged as denied, without its owner](bugs/gateway/interrupted-download-logged-as-denied.md)
@@ -371,6 +438,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A resumed gateway refused a cached credential](bugs/gateway/resumed-gateway-refuses-cached-key.md)
 - [SIGTERM did not end a node during a large download](bugs/gateway/sigterm-waits-for-download.md)
 - [With a small cache, a batch of deletes outlasted its timeout](bugs/gateway/small-cache-rereads-filters.md)
+- [The status page dropped the selection, and long names covered its figures](bugs/gateway/status-page-drops-the-selection.md)
 - [A gateway cut steady downloads as stalled](bugs/gateway/steady-downloads-evicted.md)
 - [Tar uploads with a digest took a gateway past its memory bound](bugs/gateway/tar-digest-memory.md)
 - [Tar uploads with metadata took a gateway past its memory bound](bugs/gateway/tar-metadata-memory.md)
@@ -378,11 +446,16 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A put that keeps an equal tile returns a time that is not stored](bugs/gateway/unchanged-put-reports-wrong-time.md)
 - [XML bodies took a gateway past its memory bound](bugs/gateway/xml-decoding-memory.md)
 
+### index
+
+- [A lagging replica undercounted a bucket](bugs/index/usage-depends-on-grouping.md)
+
 ### large-objects
 
 - [Abort and Complete of one upload both succeed (E11)](bugs/large-objects/abort-and-complete-both-succeed.md)
 - [A multipart completion replaced a readable object with an unreadable one](bugs/large-objects/completion-accepts-broken-parts.md)
 - [A completion commits a part of another upload (E3)](bugs/large-objects/completion-with-foreign-part.md)
+- [One CreateMultipartUpload opened two uploads](bugs/large-objects/creation-opens-two-uploads.md)
 - [An empty If-Match made a write unconditional](bugs/large-objects/empty-if-match-is-ignored.md)
 - [Two wrong answers of the Go client about multipart uploads](bugs/large-objects/go-multipart-edge-answers.md)
 - [If-Match on a write ignores the part count (E12)](bugs/large-objects/if-match-ignores-part-count.md)
@@ -395,6 +468,8 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A repeated completion restored a deleted key](bugs/large-objects/repeated-completion-restores-key.md)
 - [Replaced multipart parts stay until their upload ends (partly open)](bugs/large-objects/replaced-parts-stay.md)
 - [A multipart upload is aborted by its own retry (A13)](bugs/large-objects/retried-create-aborts-upload.md)
+- [The retry of a stored large object or part got 403 or 404](bugs/large-objects/retry-denied-before-its-commit.md)
+- [Two completions of one upload both succeeded, and a retained object lost its pieces](bugs/large-objects/second-completion.md)
 - [Shards spent a file system's reserve on different shared segments](bugs/large-objects/shared-parts-spend-file-system-reserve.md)
 - [A tile that was written by multipart upload was sealed twice](bugs/large-objects/small-multipart-upload-sealed-twice.md)
 - [A writer changed a large object's bytes under an unchanged ETag](bugs/large-objects/writer-alters-committed-pieces.md)
@@ -403,6 +478,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 ### purge
 
 - [A correct purge exited with 4](bugs/purge/correct-purge-exits-with-4.md)
+- [A denied purge had erased retained tiles, or aborted uploads](bugs/purge/denied-purge-has-effects.md)
 - [One hung SSD blocked a purge, and every later one (F10)](bugs/purge/hung-ssd-blocks-purge.md)
 - [A purge of a mistyped name exited with 0](bugs/purge/mistyped-name-exit-code.md)
 - [A purge with a node down deleted the only checkpoint](bugs/purge/purge-drops-checkpoint.md)
@@ -414,13 +490,20 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`purge --prefix study-1` erased names of `study-10` from the audit log](bugs/purge/purge-redacts-other-studies.md)
 - [A purge that kept failing never returned](bugs/purge/purge-repeats-lasting-failure.md)
 - [Four wrong outcomes of a purge](bugs/purge/purge-reports-wrong-outcome.md)
+- [A purge exited with 0 although it had erased nothing](bugs/purge/purge-succeeds-without-erasing.md)
+- [Nodes wrote a purged key to the journals again](bugs/purge/purged-key-returns-to-journals.md)
 - [An administrator of `study-1` could not purge `study-1`](bugs/purge/scoped-admin-cannot-purge-own-name.md)
 
 ### python
 
 - [A released dask task failed on other Zarr stores](bugs/python/dask-reschedule-replaces-errors.md)
+- [Tasks of dask.distributed ran out of open files, and each waited for the same paused node](bugs/python/dask-tasks-share-no-connections.md)
 - [After Ctrl-C, dask's threads replaced the chunks of a later write](bugs/python/dask-threads-outlive-interrupt.md)
 - [After an error, the workers of dask.distributed replaced the chunks of a later write](bugs/python/dask-workers-outlive-error.md)
+- [A dataset kept an outdated rank, and ranks got too few tiles or the same ones](bugs/python/dataset-keeps-outdated-rank.md)
+- [A Zarr shard that was deleted during a read gave fill values beside its old chunks](bugs/python/deleted-zarr-shard-reads-as-fill-value.md)
+- [An epoch without batches never ended](bugs/python/empty-epoch-never-ends.md)
+- [The example job stopped permanently at a valid OME-Zarr store](bugs/python/example-stops-at-ome-zarr.md)
 - [A Zarr assignment that had raised undid a later write](bugs/python/failed-zarr-call-keeps-writing.md)
 - [The Lightning callback broke trainers without a TileLoader](bugs/python/lightning-callback-breaks-other-trainers.md)
 - [Beside a loader without a length, Lightning dropped one batch in each epoch](bugs/python/lightning-drops-batch.md)
@@ -431,8 +514,10 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A resumed Lightning run repeated the order of epoch 0](bugs/python/lightning-resume-repeats-first-epoch.md)
 - [A resumed Lightning run skipped a batch](bugs/python/lightning-resume-skips-batch.md)
 - [A sample read before a Lightning epoch repeated a batch](bugs/python/lightning-sample-before-epoch-repeats-batch.md)
+- [A hook's sample of the validation loader changed later validations and predictions](bugs/python/lightning-sample-moves-validation-loader.md)
 - [Lightning repeated batches after a hook had read from the loader](bugs/python/lightning-second-iterator-repeats-batches.md)
 - [A limited Lightning run skipped validations](bugs/python/lightning-short-epoch-skips-validation.md)
+- [A wrapper that read a `TileLoader` in another thread moved its position past untrained batches](bugs/python/lightning-threaded-wrapper-skips-batches.md)
 - [An abandoned read iterator could deadlock its Python process](bugs/python/python-abandoned-iterator-deadlock.md)
 - [A conditional Python put got 412 after it was applied](bugs/python/python-applied-put-fails-condition.md)
 - [Under a read rate, the Python loader read nothing](bugs/python/python-batch-read-discards-progress.md)
@@ -440,6 +525,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Python `create_bucket` could undo a deletion](bugs/python/python-creates-bucket-twice.md)
 - [A response cut in its headers read as an empty tile](bugs/python/python-cut-header-reads-as-empty.md)
 - [Python reported an applied put as rejected](bugs/python/python-denial-hides-applied-write.md)
+- [The Python client did not verify large objects](bugs/python/python-does-not-verify-large-objects.md)
 - ["cluster is full" hid a write that a proxy had resent](bugs/python/python-full-hides-applied-write.md)
 - [A held attempt of an acknowledged Zarr set undid a later delete](bugs/python/python-held-attempt-undoes-delete.md)
 - [Batch reads ignored the size of members from 8 GiB](bugs/python/python-ignores-pax-size.md)
@@ -464,6 +550,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Forked runs corrupted each other's epochs](bugs/python/torch-forked-runs-share-position.md)
 - [A `TileLoader` called a subclass's `set_epoch` only on a copy](bugs/python/torch-subclass-set-epoch-not-called.md)
 - [A TileLoader shortened the epochs of a plain loader of its dataset](bugs/python/torch-tile-loader-moves-plain-loader.md)
+- [A task that dask.distributed had withdrawn replaced a later write](bugs/python/withdrawn-dask-task-overwrites.md)
 - [A cancelled Zarr write undid later writes](bugs/python/zarr-cancelled-set-overwrites.md)
 - [`nchunks_initialized` raised for the array `1` if `10` existed](bugs/python/zarr-counts-chunks-of-longer-name.md)
 - [Chunks of an interrupted Zarr call appeared in the array that replaced it](bugs/python/zarr-failed-set-outlives-delete-dir.md)
@@ -524,6 +611,23 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`unreadable` listed a large object that had been put again](bugs/recovery/unreadable-lists-replaced-object.md)
 - [Recovery guessed whether unsearched disks mattered](bugs/recovery/unsearched-nodes-need-a-flag.md)
 
+### restore
+
+- [A restore completed damaged slides, and left whole ones incomplete](bugs/restore/completion-inferred-from-times.md)
+- [A restore replaced a readable object by a destroyed one](bugs/restore/destroyed-content-restored.md)
+- [A restore completed an image without its descriptor or its pixels, and hid purged keys](bugs/restore/image-completed-without-a-part.md)
+- [`restore --list` offered times at which a restore deleted the slide](bugs/restore/listed-times-precede-the-slide.md)
+- [`live_bytes` was negative after the period was set to 0](bugs/restore/negative-live-bytes.md)
+- [An outage was taken for a loss of tiles' details](bugs/restore/outage-taken-for-a-loss.md)
+- [`delete` removed a part of a slide at the end of its retention](bugs/restore/partial-delete-at-the-end-of-a-retention.md)
+- [A restore deleted a tile after a purge at level 3](bugs/restore/restore-after-a-purge-at-level-3.md)
+- [After a purge, a restore deleted tiles that had existed](bugs/restore/restore-after-a-purge.md)
+- [A restore completed a slide that another writer had changed meanwhile](bugs/restore/restore-completed-a-concurrent-write.md)
+- [Retained tiles outlasted their period](bugs/restore/retained-tiles-outlast-their-period.md)
+- [A second restore left a slide incomplete](bugs/restore/second-restore-left-a-slide-incomplete.md)
+- [Two wrong clocks misdated changes](bugs/restore/two-wrong-clocks.md)
+- [A restore included a write that no read had seen yet](bugs/restore/write-dated-before-its-commit.md)
+
 ### space
 
 - [A purge on a full SSD could crash the node](bugs/space/canceled-index-compaction-panics.md)
@@ -543,9 +647,12 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A full SSD and a failed capacity disk counted as one failure](bugs/space/full-ssd-margin-ignores-failed-disk.md)
 - [A full SSD was reported as full capacity disks](bugs/space/full-ssd-reported-as-full-disks.md)
 - [Once the index had filled the SSDs, deletes were refused and nodes could not restart (F6)](bugs/space/full-ssds-refuse-deletes.md)
+- [Puts to a flat directory with a slide index stalled](bugs/space/indexed-flat-directory-stalls-puts.md)
 - [Larger smallest stripes made small journals refuse puts](bugs/space/larger-stripes-fill-journals.md)
 - [A leader whose SSD was full kept its shards, and refused their writes and deletes (F5)](bugs/space/leader-with-full-ssd.md)
 - [Leveling of a full cluster exceeds 2.0x (open)](bugs/space/leveling-of-a-full-cluster.md)
+- [Changes of attributes rebuilt listing tables outside the write budget](bugs/space/listing-tables-bypass-the-budget.md)
+- [A capacity file above its file system's size hid the fill level](bugs/space/oversized-file-hides-fill-level.md)
 - [A tile that was overwritten during a split had neither content after a restore](bugs/space/overwrite-during-split-is-not-sealed.md)
 - [Overwritten segments waited for a checkpoint that the budget could not pay for](bugs/space/overwritten-segments-outlive-reclaim-time.md)
 - [A preallocated capacity file took no seals, and a file system without a size no puts](bugs/space/preallocated-file-takes-no-seals.md)
@@ -565,8 +672,10 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A split stayed pending while the journals were full](bugs/space/split-pending-on-full-journals.md)
 - [A restore lost sealed content because of one staged tile (rows 8 and 9)](bugs/space/staged-tile-loses-sealed-content.md)
 - [Stale fill levels refuse writes early on small disks](bugs/space/stale-fill-levels.md)
+- [The status page advised deletes that free nothing](bugs/space/status-page-omits-retained-tiles.md)
 - [After the load had stopped, overdue segments stayed although the cluster was far below 2.0x](bugs/space/stopped-load-leaves-overdue-segments.md)
 - [A huge reclaim time made the catalog sweep run without a pause](bugs/space/sweep-reclaim-time-overflow.md)
+- [A full cluster stayed full after deletes under an undelete period](bugs/space/versions-take-the-reserve.md)
 - [Widening wrote to nodes that were over 90% full](bugs/space/widening-writes-to-nearly-full-nodes.md)
 - [Writes outside the budget, and dead space beyond the reclaim time (rows 54 to 58, 70)](bugs/space/writes-outside-the-budget.md)
 
@@ -574,6 +683,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 - [A backup drops or changes user metadata](bugs/transfer/backup-drops-metadata.md)
 - [Five ways in which `export` or `import` exited with 0 after an inexact copy](bugs/transfer/backup-is-not-exact.md)
+- [`import`, `export` and the follower give slides the wrong state](bugs/transfer/copies-get-wrong-slide-states.md)
 - [A repeated export failed after a key had changed between file and directory](bugs/transfer/export-blocked-by-empty-directory.md)
 - [Export and import on two machines change Content-Type (D19)](bugs/transfer/export-changes-content-type.md)
 - [A finished export is empty files after a power failure (D11)](bugs/transfer/export-is-not-synced.md)
@@ -581,6 +691,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An import takes a live object for a deleted one (D16)](bugs/transfer/import-counts-live-object-as-deleted.md)
 - [`import` counted a held tile as imported on every run](bugs/transfer/import-counts-unchanged-tile.md)
 - [`import` changed the ETag of an object whose last part is empty](bugs/transfer/import-empty-last-part.md)
+- [Under a retention, an import ends with a false error after a multipart object](bugs/transfer/import-fails-on-multipart-under-retention.md)
 - [An import went on after its check of the feature level had failed](bugs/transfer/import-ignores-failed-level-check.md)
 - [An import stores one part twice and drops another (D10)](bugs/transfer/import-ignores-part-offsets.md)
 - [An import replaced a concurrent put that was not applied yet](bugs/transfer/import-misses-accepted-write.md)
@@ -588,6 +699,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An import overwrites a newer tile of the same second (D9)](bugs/transfer/import-overwrites-newer-tile.md)
 - [An import copies a future-dated object on every run (D15)](bugs/transfer/import-repeats-future-objects.md)
 - [An import sends a write with an unknown outcome again](bugs/transfer/import-repeats-unknown-outcomes.md)
+- [`import` replaces a tile that has lost its MD5 with another version](bugs/transfer/import-replaces-tile-without-md5.md)
 - [An import took changed metadata for up to date if the source's clock was fast](bugs/transfer/import-skips-future-attributes.md)
 - [An import leaves out tiles under a legal hold (D8)](bugs/transfer/import-skips-held-tiles.md)
 - [An import stores a composite checksum as one of the content (D17)](bugs/transfer/import-stores-unverified-checksum.md)
@@ -602,9 +714,11 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An abandoned PUT undid a prefix delete at level 1, or entered a new bucket of the same name](bugs/write-ordering/abandoned-put-after-unlogged-delete.md)
 - [An abandoned abort destroys later parts (A16)](bugs/write-ordering/abandoned-upload-abort.md)
 - [An abandoned large PUT undid a later DELETE (A9)](bugs/write-ordering/buffered-body-renews-deadline.md)
+- [A proxy's copy of a CopyObject, or of an unsigned put, undid a later write](bugs/write-ordering/copy-with-other-content.md)
 - [A create-only put over an existing key was acknowledged](bugs/write-ordering/create-only-put-is-superseded.md)
 - [A denied prefix delete made other callers' puts fail](bugs/write-ordering/denied-prefix-delete-blocks-puts.md)
 - [A PUT was acknowledged and dropped in a failover (A1)](bugs/write-ordering/failover-loses-put.md)
+- [Writes of forked pyarrow workers were acknowledged without effect](bugs/write-ordering/forked-invocation-ids.md)
 - [A proxy's copy was applied twice if its first result was already summarized](bugs/write-ordering/fresh-copy-after-summary.md)
 - [An abandoned PUT whose body had not begun undid a delete](bugs/write-ordering/head-without-body-undoes-delete.md)
 - [A delete that a legal hold refuses still deletes tiles (E5)](bugs/write-ordering/held-delete-has-effects.md)
@@ -613,9 +727,11 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An abandoned S3 write whose close is hidden can undo a later write (rows 1 to 3 and 60; open)](bugs/write-ordering/hidden-close.md)
 - [A node that was killed during a split could not start again](bugs/write-ordering/history-record-cuts-a-write.md)
 - [An interrupted tar upload undid a later DELETE (A8)](bugs/write-ordering/interrupted-tar-upload-undoes-delete.md)
+- [Late puts all asked one catalog shard](bugs/write-ordering/late-puts-ask-one-catalog-shard.md)
 - [A leader whose clock stopped for over a minute undid a prefix delete](bugs/write-ordering/long-clock-stop-hides-prefix-delete.md)
 - [A node's stopped or fast clock hid that a PUT was abandoned (partly open)](bugs/write-ordering/node-clock-hides-delay.md)
 - [A PUT with an old signature undid a DELETE that the leader had forgotten (A12, rows 1 and 2)](bugs/write-ordering/old-signature-with-missing-history.md)
+- [An abandoned put restored a tile whose delete was summarized](bugs/write-ordering/ordered-change-hides-summary.md)
 - [One failure of TestLargeObjects/overwritten_read](bugs/write-ordering/overwritten-read-failure.md)
 - [A prefix delete that had deleted tiles returned an error that means "no effect"](bugs/write-ordering/partial-prefix-delete-reported-as-refused.md)
 - [A pause between two clock reads made a signature look younger](bugs/write-ordering/pause-shrinks-signature-age.md)
@@ -625,6 +741,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`DeletePrefix` returned too low a count, and no error](bugs/write-ordering/prefix-delete-undercounts.md)
 - [Two self-copies both passed `x-amz-copy-source-if-unmodified-since`](bugs/write-ordering/racing-self-copies.md)
 - [A PUT that nginx resent got 503, although its tile was stored](bugs/write-ordering/resent-put-reported-as-refused.md)
+- [A retry of the AWS CLI deleted a later tile](bugs/write-ordering/retry-without-an-id.md)
 - [A second pause, or pipelining, hid a request's wait (A11, row 2)](bugs/write-ordering/second-pause-hides-wait.md)
 - [A slow signer is refused after its own request](bugs/write-ordering/slow-signer-refused-after-own-request.md)
 - [A PUT whose body was held undid a later DELETE (A10)](bugs/write-ordering/stalled-body-undoes-delete.md)
@@ -634,5 +751,6 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [After a suspension of all nodes, new tiles expire early](bugs/write-ordering/suspension-dates-tiles-early.md)
 - [The request IDs of a tar upload depended on the gateway's MIME table](bugs/write-ordering/ticket-depends-on-mime-table.md)
 - [A write that was never compared with its date hid earlier changes](bugs/write-ordering/unchecked-write-hides-change.md)
+- [`Upload` with `IfAbsent` got `ErrUnavailable` for indexed keys](bugs/write-ordering/upload-if-absent-of-indexed-tile.md)
 - [A held DELETE undid a PUT that had waited without being late](bugs/write-ordering/wait-with-a-cached-fence-looks-like-slow-signer.md)
 - [A put of a hot key is refused although its caller waits (row 60; open)](bugs/write-ordering/waiting-put-refused-in-failover.md)

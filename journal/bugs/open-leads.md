@@ -237,3 +237,28 @@ late 412s for large objects and DeleteObjects, relabeling after a readmission, a
 Once, at 054213a3, during a stall of the whole machine of 15 s, `TestLargeObjects/overwritten_read` ended with `live_bytes` at exactly 64 MiB, a minute after an acknowledged overwrite of 64 MiB by 5 MiB.
 Two explanations fit. The collector dropped its one attempt to free the old pieces, which that test has no sweep to repeat, and the last status lacked the shard of the new ones. Or the overwrite was lost.
 About 350 repeats with paused and starved nodes showed neither, and the history checker found nothing with large objects under long pauses. The test now reads the object back, and prints the problems of the status.
+
+## After the fixes of level 4
+
+Testers (models) attacked the fixes once. The fixes of their finds were not attacked again, and no tester ran the failover, the failback, cycles of followers or the status page.
+
+**Tests that a reviewer judged weaker, and that stay so:**
+
+- `TestOpenLoopPutsShareSyncs` warms up small journals, and no longer bounds the syncs in new files.
+- `TestFollow/markers` accepts a marker that waits for another partition, and does not check that it arrives.
+- The random steady mixes of wear are an expected failure (2.21x and 2.03x), so they catch no new regression.
+- Python's `test_example` lost its plain OME-Zarr case. The archive of version 3 may keep three segments of audit records.
+
+**Changed without a review:** the last edits of `restore_model_test.go`, `retained_blocks_test.go`, `check_retries.py` and `TestWatchDoesNotUploadADeletedSlideAgain`.
+
+**Leads:**
+
+- One large file in each slide gave 2.14x in every turnover, in one run before the revert of the checkpoints' limits.
+- A mass delete between `backup reset` and the follower's start seems uncounted. A purged or multi-round mass delete still removes tiles up to the guard's limit.
+- A credential that is revoked after a failback's reset may never be copied again.
+- One half-upgraded cluster completed a wrong slide in a restore, once.
+- `upload` accepted an IIIF pyramid without a tiny edge tile, and an ImageJ TIFF that was cut by 3 bytes. The checks of MRXS and VSI ran only on synthetic files.
+- `purge --all` took 22 to 175 s with 6,000 live slides. The redaction of the audit log lists each name in turn.
+- A cold start from stale maps may reuse an epoch of the verified time. At level 2, a clock step during a shutdown still expires tiles.
+- `haproxy-affinity.cfg` reuses connections, which hides a lost response of a client without IDs.
+- On five nodes, failed disks give "cluster is full" in a nearly empty cluster.

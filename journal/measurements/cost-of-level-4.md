@@ -3,6 +3,25 @@
 Each bug's entry has its own refusals and costs. This page compares the whole with 35b706de, on a 32-core virtual machine (AMD EPYC) that ran nothing else of ours (`bench_run`).
 The commits alternated, three runs each, and every run is listed in its order. `targets.sh NAME` has each command. Disks are RAM-backed unless noted. No run had an error or a wrong answer.
 
+## At e82e94be, with all fixes
+
+| Measurement | 35b706de | e82e94be | Median |
+|---|---|---|---|
+| `t1`, PUT a second | 42,657; 39,710; 43,661 | 40,653; 40,115; 42,844 | Within the range |
+| `t1`, GET a second | 119,639; 121,728; 135,145 | 122,844; 130,308; 136,590 | Within the range |
+| `t2`, PUT a second | 2,566; 2,571; 2,937 | 2,493; 2,811; 2,759 | Within the range |
+| `t2`, GET a second | 5,377; 5,835; 6,040 | 5,424; 6,341; 6,047 | 4% more |
+| `c1`, µs for each operation | 635; 646; 640 | 671; 683; 696 | **7% more** |
+| `c1`, put p50 in ms | 5.79; 5.85; 5.85 | 6.40; 6.32; 6.50 | **0.55 ms more** |
+| `c1`, put p99 in ms | 10.8; 11.1; 11.2 | 11.6; 11.5; 12.0 | 0.5 ms more |
+| All devices for each logical byte, by the kernel | 3.42; 3.47; 3.42 | 4.24; 4.27; 4.33 | **25% more** |
+| Of that, the journals | 1.98; 1.96; 1.95 | 2.78; 2.78; 2.81 | 0.82 more |
+| Of that, the capacity disks | 1.28; 1.28; 1.28 | 1.28; 1.28; 1.28 | Equal |
+
+The last three rows are `WARMUP=10s test/measure/wear.sh DIRECTORY PORT 20s "--nodes 12 --throttle --chunk-size 128KiB" "--s3 --peak-multiple 1 --scanners 200"`, on a disk.
+They are the cost of the [second sync](../bugs/devices/hole-in-a-new-journal-file.md) in new journals. A journal that recycles its files needs none; that was counted only in the simulation.
+The processor time is not traced to single fixes. W6, L1 and the other rows to keep were not measured.
+
 ## At 8f7cf2e2, with most fixes
 
 The host withheld much processor time: 17, 127 and 91 s in the runs of 35b706de, and 5, 133 and 246 s in the others. So this shows only that nothing has collapsed.
