@@ -403,6 +403,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A purge test counted a table without records](bugs/flaky-tests/erase-pattern-table-count.md)
 - [The check of DeleteObjects through Node's fetch could get a 503](bugs/flaky-tests/fetch-delete-check.md)
 - [`TestFollow/rescan` saw a stale tile after its round](bugs/flaky-tests/follower-round-ends-early.md)
+- [The subtests of `TestFollow` saturated their control group](bugs/flaky-tests/followers-saturate-the-control-group.md)
 - [`TestImportBucket/reads` timed out on its own mock source](bugs/flaky-tests/import-failed-reads.md)
 - [An abandoned put of the fault harness replaced a later one](bugs/flaky-tests/inherited-socket-hides-a-close.md)
 - [`TestSlowReadersYieldTheirMemory` failed now and then](bugs/flaky-tests/slow-reader-test.md)

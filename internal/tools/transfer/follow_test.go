@@ -20,9 +20,14 @@ import (
 func TestFollow(t *testing.T) {
 	t.Parallel()
 	main, backup := startSite(t), startSite(t)
+	// The followers of all subtests save their progress through one control group, which commits one change at a time.
+	const maxRunningCount = 10
+	running := make(chan struct{}, maxRunningCount)
 	for bucket, test := range followTests {
 		t.Run(bucket, func(t *testing.T) {
 			t.Parallel()
+			running <- struct{}{}
+			t.Cleanup(func() { <-running })
 			test(newSitePair(t, main, backup, bucket))
 		})
 	}
