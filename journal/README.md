@@ -406,6 +406,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The subtests of `TestFollow` saturated their control group](bugs/flaky-tests/followers-saturate-the-control-group.md)
 - [`TestImportBucket/reads` timed out on its own mock source](bugs/flaky-tests/import-failed-reads.md)
 - [An abandoned put of the fault harness replaced a later one](bugs/flaky-tests/inherited-socket-hides-a-close.md)
+- [The run of a planted bug met a seed that the unpatched code fails](bugs/flaky-tests/planted-bug-meets-a-failing-seed.md)
 - [`TestSlowReadersYieldTheirMemory` failed now and then](bugs/flaky-tests/slow-reader-test.md)
 - [Two new tests with wall-clock limits failed now and then](bugs/flaky-tests/time-to-error-test.md)
 
