@@ -200,7 +200,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	if address := p.config.PprofAddress; address != "" {
 		go func() { p.reportFailure(fmt.Errorf("serve pprof_address: %w", http.ListenAndServe(address, nil))) }()
 	}
-	p.service = operations.NewService(operations.Config{Server: endpoint, Transport: endpoint, GetTime: p.getTime, GetCertificateExpiries: tlsConfigs.getExpiries})
+	p.service = operations.NewService(operations.Config{Server: endpoint, Transport: endpoint, GetTraffic: endpoint.GetTraffic, GetTime: p.getTime, GetCertificateExpiries: tlsConfigs.getExpiries})
 	config := Config{
 		Scheduler: sched.Real{}, Logger: p.logger, ClusterID: p.config.ClusterID, Location: p.config.getLocation(), Seeds: p.config.Seeds,
 		Server: p.service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.memory.cacheSize / 4 * 3),

@@ -41,6 +41,8 @@ const (
 type Config struct {
 	Server    rpc.Server
 	Transport rpc.Transport
+	// GetTraffic is (*rpc.Endpoint).GetTraffic.
+	GetTraffic func() rpc.Traffic
 	// GetTime returns the time by which credentials expire.
 	GetTime func() time.Time
 	// GetCertificateExpiries maps the name of each loaded certificate to the end of its validity.
@@ -92,7 +94,8 @@ func NewService(config Config) *Service {
 	s := &Service{ServeMux: http.NewServeMux(), config: config, latencies: latency.StartWindow(), historyChanges: make(chan struct{}, 1)}
 	s.getStatus, s.reachesPeer = cacheResult(s.collectStatus), cacheResult(s.pingPeers)
 	nodeRegistry, clusterRegistry := prometheus.NewRegistry(), prometheus.NewRegistry()
-	nodeRegistry.MustRegister(collectorFunc(s.collectNodeMetrics), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	nodeRegistry.MustRegister(collectorFunc(s.collectNodeMetrics), collectorFunc(s.collectTrafficMetrics),
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	nodeRegistry.MustRegister(latency.ListCollectors()...)
 	clusterRegistry.MustRegister(collectorFunc(func(output metricWriter) { collectClusterMetrics(output, s.getStatus()) }))
 	s.HandleFunc(s3.ExtraPathPrefix+"live", func(writer http.ResponseWriter, _ *http.Request) { writeProbeResult(writer, true) })

@@ -47,6 +47,7 @@ type admission struct {
 	handler callHandler
 	class   *trafficClass
 	size    int64
+	method  Method
 }
 
 func (a admission) release() {
@@ -110,7 +111,7 @@ func (d *dispatcher) hasPublicHandler() bool {
 
 // admitRequest returns an admission, or the kind of the refusal.
 func (d *dispatcher) admitRequest(method Method, size int) (admission, frameKind) {
-	admitted := admission{d.table.Load().calls[method], &d.classes[method>>trafficClassShift], int64(size)}
+	admitted := admission{d.table.Load().calls[method], &d.classes[method>>trafficClassShift], int64(size), method}
 	if admitted.handler == nil {
 		return admission{}, frameNoHandler
 	}
@@ -153,7 +154,7 @@ func (j *job) Flush() { j.caller.flushReplies(true) }
 
 func (j *job) queueResult(body [][]byte, err error) {
 	j.release()
-	header := frameHeader{size: wire.SumLengths(body), kind: frameResponse, callID: j.callID}
+	header := frameHeader{size: wire.SumLengths(body), kind: frameResponse, method: j.method, callID: j.callID}
 	if err == nil && header.size > MaxBodySize {
 		err = fmt.Errorf("response of %d bytes exceeds %d", header.size, MaxBodySize)
 	}

@@ -62,6 +62,7 @@ type Endpoint struct {
 	listener net.Listener
 	sweeper  sweeper
 	loopback loopback
+	traffic  trafficCounters
 
 	mutex    sync.RWMutex
 	outgoing map[connectionKey]*outgoingConnection

@@ -101,7 +101,7 @@ func (e *Endpoint) lookupSecret(accessKey string) string {
 
 // serve returns when the connection has failed.
 func (c *incomingConnection) serve() {
-	c.writer.onError, c.writer.workers = c.close, &c.endpoint.workers
+	c.writer.onError, c.writer.workers, c.writer.traffic = c.close, &c.endpoint.workers, &c.endpoint.traffic
 	c.writer.start(c.socket)
 	c.close(c.socket.readFrames(&frameParser{receiver: c}))
 	c.replaceStarter(nil)

@@ -68,7 +68,8 @@ func openConnection(endpoint *Endpoint, address, secret string) *outgoingConnect
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &outgoingConnection{endpoint: endpoint, secret: secret, cancelDial: cancel, calls: map[uint32]*pendingCall{}}
 	c.excludesTransfers = endpoint.config.AccessKey != ""
-	c.writer.onError, c.writer.workers = c.close, &endpoint.workers
+	c.writer.onError, c.writer.workers, c.writer.traffic = c.close, &endpoint.workers, &endpoint.traffic
+	endpoint.traffic.dialCount.Add(1)
 	c.recordRead(false)
 	go func() {
 		socket, err := c.dial(ctx, address)

@@ -61,6 +61,7 @@ type frameWriter struct {
 	onError func(err error)
 	// workers saves each deferred write the growth of a new stack.
 	workers *workerPool
+	traffic *trafficCounters
 	// queuedSize counts the bytes that the kernel has not taken.
 	queuedSize atomic.Int64
 	// batchCount counts the completed writes.
@@ -110,7 +111,11 @@ func (w *frameWriter) queueFrame(header frameHeader, body [][]byte) {
 	if w.isClosed {
 		return
 	}
+	counters := w.traffic.getCounters(header)
+	counters.frameCount.Add(1)
+	counters.byteCount.Add(int64(frameHeaderSize + header.size))
 	if w.queued == nil {
+		counters.writeCount.Add(1)
 		w.queued = frameBatches.Get().(*frameBatch)
 	}
 	w.queued.addFrame(header, body)
