@@ -89,6 +89,8 @@ type Config struct {
 
 	// governor, if not nil, is the one that Store already has.
 	governor *admission.Governor
+	// avoidance is set by Start.
+	avoidance *admission.AvoidanceBudget
 	// drives, if not nil, has the drives of earlier starts.
 	drives *driveList
 	// getSSDSpace, checkSSDPaths, listCertificates and extendReport are nil in the simulation.
@@ -143,6 +145,7 @@ func Start(config Config) (*Node, error) {
 		config.drives = newDriveList(config.SSD, status.DeviceInfo{})
 	}
 	config.prepareGovernor()
+	config.avoidance = &admission.AvoidanceBudget{}
 	config.drives.setCapacityDisks(config.CapacityDisks)
 	clientServer := &rpc.DeferredServer{}
 	sources := serveChunkSources(&config)

@@ -33,6 +33,7 @@ func (n *Node) openReplicas() (err error) {
 		RollbackMarkerStore: n.Chunks,
 		StagingCode:         config.StagingCode,
 		Governor:            config.governor,
+		Avoidance:           config.avoidance,
 	})
 	if err != nil {
 		return fmt.Errorf("open the replicas: %w", err)

@@ -44,6 +44,8 @@ type Config struct {
 	RollbackMarkerStore RollbackMarkerStore
 	// Governor is nil if nothing is paced.
 	Governor *admission.Governor
+	// Avoidance is nil if extra work is not limited.
+	Avoidance *admission.AvoidanceBudget
 	// PeerClocks may be nil.
 	PeerClocks PeerClocks
 	// OnFailure is called once, in a task of its own, when the SSD has failed, is corrupt or was
