@@ -6,7 +6,9 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"stripeseal/internal/base/latency"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
@@ -52,6 +54,9 @@ var readSteps = [stepDone]func(*readCall) error{
 	stepLookUp: (*readCall).lookUp, stepReadCached: (*readCall).readCached, stepReadMisses: (*readCall).readMisses,
 }
 
+// stepLatencies has the steps that are timed once a read has a task.
+var stepLatencies = [stepDone]*latency.Histogram{stepLookUp: &latency.ReadLookup, stepReadMisses: &latency.ReadContent}
+
 // tileReader serves the reads and listings of one term.
 type tileReader struct {
 	service *Service
@@ -68,6 +73,7 @@ type readCall struct {
 	sender    caller
 	request   protocol.ReadRequest
 	account   readAccount
+	arrivedAt time.Duration
 	readProgress
 
 	nextStep readStep
@@ -120,7 +126,7 @@ func (s *Service) startRead(shard clustermap.ShardID, origin rpc.Sender, body []
 		return nil
 	}
 	sender.body = body
-	call := &readCall{responder: responder, leader: current, sender: sender}
+	call := &readCall{responder: responder, leader: current, sender: sender, arrivedAt: s.Scheduler.Now()}
 	call.unfinishedCount.Store(1)
 	call.runSteps()
 	return call.starter
@@ -130,18 +136,30 @@ func (c *readCall) runSteps() {
 	var err error
 	for err == nil && c.nextStep < stepDone {
 		c.nextStep++
-		err = readSteps[c.nextStep-1](c)
+		err = c.runStep(c.nextStep - 1)
 	}
 	if errors.Is(err, errMustBlock) {
 		c.nextStep--
 		c.mayBlock = true
-		c.responder.Go(c.runSteps)
+		c.responder.Go(func() {
+			latency.ReadAdmission.Record(c.getAge())
+			c.runSteps()
+		})
 		return
 	}
 	if c.finishPart(err) {
 		c.responder.Flush()
 	}
 }
+
+func (c *readCall) runStep(step readStep) error {
+	if histogram := stepLatencies[step]; histogram != nil && c.mayBlock {
+		defer func(initialAge time.Duration) { histogram.Record(c.getAge() - initialAge) }(c.getAge())
+	}
+	return readSteps[step](c)
+}
+
+func (c *readCall) getAge() time.Duration { return c.leader.service.Scheduler.Now() - c.arrivedAt }
 
 func (c *readCall) decode() error {
 	if !c.mayBlock && len(c.sender.body) > maxInlineRequestSize {
@@ -188,7 +206,10 @@ func (c *readCall) admit() error {
 }
 
 // SetResult implements replication.ConfirmationListener.
-func (c *readCall) SetResult(err error) { c.mustFlush = c.finishPart(err) }
+func (c *readCall) SetResult(err error) {
+	latency.ReadConfirmation.Record(c.getAge())
+	c.mustFlush = c.finishPart(err)
+}
 
 // Flush implements replication.ConfirmationListener.
 func (c *readCall) Flush() {
@@ -218,6 +239,7 @@ func (c *readCall) finishPart(err error) bool {
 
 // queueResponse follows the success of both parts, so nothing can fail the call any more.
 func (c *readCall) queueResponse() {
+	latency.ReadTotal.Record(c.getAge())
 	c.leader.service.recordRead(c.sender, &c.request, c.results, nil)
 	header := c.leader.describeOutcome(nil)
 	c.partArray[0] = header.Append(c.headerArray[:0])

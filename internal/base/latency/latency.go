@@ -1,4 +1,4 @@
-// Package latency has the process's latency histograms, by operation and by stage of a write.
+// Package latency has the process's latency histograms, by operation and by stage, and the counters that explain them.
 // No decision reads them, so the nodes of a simulation may share them.
 package latency
 
@@ -51,7 +51,7 @@ func GetShardHistogram(method string) Histogram { return newHistogram(shardReque
 
 // ListCollectors returns all histograms, for a registry.
 func ListCollectors() []prometheus.Collector {
-	return []prometheus.Collector{s3Requests, shardRequests, writeStages}
+	return append([]prometheus.Collector{s3Requests, shardRequests, writeStages}, listReadCollectors()...)
 }
 
 func newFamily(name, help, label string) *prometheus.HistogramVec {

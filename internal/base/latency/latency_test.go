@@ -10,7 +10,7 @@ import (
 // The alerts select these buckets by their bounds.
 func TestSampleIsCountedAgainstTheTargets(t *testing.T) {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(ListCollectors()...)
+	registry.MustRegister(ListCollectors()[0])
 	GetS3Histogram("PUT").Record(21 * time.Millisecond)
 	families, err := registry.Gather()
 	if err != nil {

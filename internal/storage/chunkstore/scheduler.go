@@ -6,9 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"stripeseal/internal/base/latency"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/storage/device"
 )
+
+var classMetrics = [classCount]latency.DiskMetrics{
+	latency.GetDiskMetrics("interactive"), latency.GetDiskMetrics("bulk"), latency.GetDiskMetrics("seal"), latency.GetDiskMetrics("background"),
+}
 
 // diskScheduler runs the I/O of one capacity disk in the order of an ioQueue. Each caller does
 // its own I/O, so an uncontended request needs no handoff.
@@ -40,7 +45,7 @@ func (s *diskScheduler) write(method writeMethod, buffer []byte, offset int64, c
 }
 
 func (s *diskScheduler) run(current *transfer, buffer []byte) ([]byte, error) {
-	length := current.length
+	length, metrics, queuedAt := current.length, &classMetrics[current.class], s.scheduler.Now()
 	s.mutex.Lock()
 	if s.queue.isFull(current.class, current.flowID) {
 		s.mutex.Unlock()
@@ -61,7 +66,13 @@ func (s *diskScheduler) run(current *transfer, buffer []byte) ([]byte, error) {
 		startedAt := s.scheduler.Now()
 		err := s.perform(current, buffer[length-current.length:][:current.ioSize])
 		now := s.scheduler.Now()
+		metrics.Wait.Record(startedAt - queuedAt)
+		metrics.Service.Record(now - startedAt)
+		queuedAt = now
 		s.mutex.Lock()
+		if current.offset != s.queue.headOffset {
+			metrics.Seeks.Inc()
+		}
 		s.queue.finishIO(current, now-startedAt, now)
 		if err != nil || current.ioSize >= current.length {
 			s.dispatch(nil, now)

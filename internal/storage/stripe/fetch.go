@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"stripeseal/internal/base/latency"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
@@ -58,6 +60,8 @@ type fetch struct {
 	signal     sched.Signal
 	startedAt  time.Duration
 	isStarted  []bool
+	// hedgeCause is why other chunks than the targets are read.
+	hedgeCause string
 
 	mutex    sync.Mutex
 	progress fetchProgress
@@ -84,7 +88,13 @@ func (s *store) fetchRanges(request fetchRequest) (ranges [][]byte, isDecoded bo
 		timeout = backgroundDecodeTimeout
 	}
 	weight := int64(request.layout.DataCount * max(request.length, minDecodeWeight))
-	if f.readTargets() {
+	if f.hedgeCause = f.readTargets(); f.hedgeCause != "" {
+		if request.priority == chunkstore.PriorityBackground {
+			f.hedgeCause = causeBackground
+		} else {
+			defer func(startedAt time.Duration) { latency.ReadDecode.Record(s.Scheduler.Now() - startedAt) }(s.Scheduler.Now())
+		}
+		latency.CountHedge(f.hedgeCause)
 		if memory.Acquire(uint64(request.flow), weight, timeout) {
 			if request.route = f.readSources(); request.route != nil {
 				memory.Release(uint64(request.flow), weight)
@@ -213,6 +223,7 @@ func (f *fetch) readSources() *relayRoute {
 
 func (f *fetch) startRead(position int) {
 	f.isStarted[position] = true
+	latency.CountChunkRead(cmp.Or(f.hedgeCause, priorityCauses[f.priority]), f.length)
 	f.mutex.Lock()
 	f.progress.pendingCount++
 	f.mutex.Unlock()
@@ -268,7 +279,9 @@ func (f *fetch) readChunk(position int) (data []byte, err error) {
 		return nil, chunkstore.ErrMissing
 	}
 	if f.priority != chunkstore.PriorityBackground {
-		s.health.recordReadLatency(f.priority, s.Scheduler.Now()-startedAt)
+		elapsed := s.Scheduler.Now() - startedAt
+		chunkLatencies[f.priority].Record(elapsed)
+		s.health.recordReadLatency(f.priority, elapsed)
 	}
 	return data, nil
 }
@@ -284,6 +297,7 @@ func (f *fetch) decodeTargets() (ranges [][]byte, isDecoded bool, err error) {
 		return nil, false, fmt.Errorf("%w: segment %v: %w", ErrUnreadable, f.layout.ID, progress.lastErr)
 	}
 	f.store.decodeCount.Add(1)
+	latency.CountDecode(f.hedgeCause)
 	if err := f.layout.Decode(ranges, f.targets...); err != nil {
 		return nil, false, err
 	}

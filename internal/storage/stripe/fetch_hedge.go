@@ -27,9 +27,9 @@ func (f *fetch) getHedgeDelay() time.Duration {
 	return f.store.health.getHedgeDelay(f.priority) + time.Duration(f.length)*transferTimePerByte
 }
 
-// readTargets returns true once other chunks should be read, or false once the targets are read or
+// readTargets returns a cause once other chunks should be read, or "" once the targets are read or
 // have been refused.
-func (f *fetch) readTargets() (needsSources bool) {
+func (f *fetch) readTargets() (hedgeCause string) {
 	startedAt, worstRank := f.store.Scheduler.Now(), sourceUp
 	for _, position := range f.targets {
 		rank := f.getSourceRank(position)
@@ -40,32 +40,42 @@ func (f *fetch) readTargets() (needsSources bool) {
 		}
 	}
 	if worstRank != sourceUp || f.isExhaustive {
-		return true
+		return rankCauses[worstRank]
 	}
 	delay := f.getHedgeDelay()
 	if f.priority == chunkstore.PriorityBackground {
-		return !f.waitForTargets(delay)
+		if f.waitForTargets(delay) {
+			return ""
+		}
+		return causeBackground
 	}
 	for !f.waitForTargets(min(delay, probeHedgeDelay)) {
 		progress := f.getProgress()
 		isBusy := errors.Is(progress.lastErr, chunkstore.ErrBusy)
 		if progress.failedCount > 0 && !isBusy {
-			return true
+			return causeFailed
 		}
 		// If all disks are saturated, the delay grows meanwhile, so that no decode adds to their queues.
 		elapsed := f.store.Scheduler.Now() - startedAt
 		delay = f.getHedgeDelay()
-		if !isBusy && f.countUnresponsiveFor(f.targets, f.getMinSilence(delay)) > 0 || elapsed >= forcedHedgeRound*delay ||
-			(isBusy || elapsed >= delay) && f.store.health.readHedges[f.priority].takeCredit(f.layout.DataCount*readHedgeCost, maxReadHedgeDebt) {
+		switch {
+		case !isBusy && f.countUnresponsiveFor(f.targets, f.getMinSilence(delay)) > 0:
+			hedgeCause = causeSilent
+		case elapsed >= forcedHedgeRound*delay:
+			hedgeCause = causeOverdue
+		case (isBusy || elapsed >= delay) && f.store.health.readHedges[f.priority].takeCredit(f.layout.DataCount*readHedgeCost, maxReadHedgeDebt):
+			hedgeCause = causeSlow
+		}
+		if hedgeCause != "" {
 			f.store.hedgeCount.Add(1)
 			f.recordOverdueReads(startedAt)
-			return true
+			return hedgeCause
 		}
 		if isBusy {
 			break
 		}
 	}
-	return false
+	return ""
 }
 
 // isDiskSample selects the reads that still go to a slow disk, so that its node can tell when it has recovered.

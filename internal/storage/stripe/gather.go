@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"stripeseal/internal/base/latency"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/storage/chunkstore"
 )
@@ -67,7 +68,9 @@ func (s *store) startGathered(reader Reader, pending []pendingTile, delay time.D
 	key := missGroupKey{read.Layout.ID, reader}
 	group, isFirst := s.gatherer.joinGroup(key, pending[0])
 	if isFirst {
+		startedAt := s.Scheduler.Now()
 		sched.Sleep(s.Scheduler, delay)
+		latency.ReadGather.Record(s.Scheduler.Now() - startedAt)
 		s.gatherer.closeGroup(key, group)
 		s.startGroup(reader, group.pending)
 		group.planned.Set()

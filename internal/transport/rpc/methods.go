@@ -65,6 +65,7 @@ const (
 	MethodAbandonChunks      = Method(71) // as MethodFreeChunks
 	MethodWriteChunkThrough  = 73 | Bulk  // as MethodWriteChunk
 	MethodWriteChunkReserved = 74 | Bulk  // as MethodWriteChunk
+	MethodCancelChunkRead    = Method(75) // one-way: as MethodReadChunk
 	MethodGetChunkDigest     = Method(80) // shard -> epoch, digest, node
 	// MethodRelayChunkRead reads a chunk for a node that cannot reach its holder. The request is the
 	// holder's address, the method, and that method's request. The response is the holder's.
