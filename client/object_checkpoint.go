@@ -21,6 +21,11 @@ import (
 const (
 	pieceCheckpointTimeout    = 3 * time.Second
 	minCheckpointPollInterval = 25 * time.Millisecond
+
+	// A shard without checkpoint credit delays step 2 by minutes, and pieces earn credit only in their own shard. After
+	// checkpointRequestDelay, pieces of minCheckpointRequestBytes therefore request it: 100 times the smallest checkpoint.
+	checkpointRequestDelay    = 5 * time.Second
+	minCheckpointRequestBytes = 1600 << 10
 )
 
 func (c *Client) queryUpload(ctx context.Context, upload uploadRef, kind protocol.UploadQueryKind) (_ protocol.UploadState, shard clustermap.ShardID, err error) {
@@ -71,4 +76,32 @@ func (c *Client) waitForPieceCheckpoint(ctx context.Context, upload uploadRef) {
 	if wait.isPending(ctx, protocol.QueryPiecesAndCheckpoint) {
 		wait.waitWhilePending(ctx, protocol.QueryPieces, pieceCheckpointTimeout)
 	}
+}
+
+// waitForOverwriteCheckpoint is the wait for step 2. It returns false after timeout.
+func (w *checkpointWait) waitForOverwriteCheckpoint(timeout time.Duration) bool {
+	ctx := context.Background()
+	if w.waitWhilePending(ctx, protocol.QueryOverwrites, min(timeout, checkpointRequestDelay)) {
+		return true
+	}
+	if w.client.maps.GetMap().HasLevel(clustermap.Level4) && w.client.isWorthCheckpoint(ctx, w.upload) {
+		_, _, _ = w.client.queryUpload(ctx, w.upload, protocol.QueryOverwritesAndCheckpoint) // The regular checkpoint ends the wait too.
+	}
+	return w.waitWhilePending(ctx, protocol.QueryOverwrites, timeout-checkpointRequestDelay)
+}
+
+// isWorthCheckpoint reports whether the pieces of upload have minCheckpointRequestBytes.
+func (c *Client) isWorthCheckpoint(ctx context.Context, upload uploadRef) bool {
+	totalSize := 0
+	for page, err := range c.listPages(ctx, upload.getPieceBucket(), ListOptions{Prefix: upload.getDirectory(), Limit: 64}) {
+		if err != nil {
+			return false
+		}
+		for _, piece := range page.Tiles {
+			if totalSize += piece.Size; totalSize >= minCheckpointRequestBytes {
+				return true
+			}
+		}
+	}
+	return false
 }

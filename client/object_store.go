@@ -103,9 +103,7 @@ func (s objectStore) FindPendingOverwrite(ctx context.Context, upload object.Upl
 	if !wait.isPending(ctx, protocol.QueryOverwrites) {
 		return nil
 	}
-	return func(timeout time.Duration) bool {
-		return wait.waitWhilePending(context.Background(), protocol.QueryOverwrites, timeout)
-	}
+	return wait.waitForOverwriteCheckpoint
 }
 
 func (s objectStore) CloseUpload(ctx context.Context, upload object.Upload) error {
@@ -133,5 +131,7 @@ func (s objectStore) Sweep(ctx context.Context, sweep object.Sweep) error {
 		return isAbandoned
 	})
 }
+
+func (objectStore) IsTransient(err error) bool { return IsTransient(err) }
 
 func (objectStore) IsOverload(err error) bool { return errors.Is(err, ErrOverloaded) }

@@ -104,7 +104,11 @@ func (c *Client) freeGarbage(ctx context.Context, upload uploadRef, isSuspected 
 		return err
 	}
 	if !isSuspected {
-		prefixes, err := c.listGarbage(ctx, upload)
+		object, err := c.findObject(ctx, upload)
+		if err != nil {
+			return err
+		}
+		prefixes, err := c.listGarbage(ctx, upload, object)
 		if err != nil {
 			return err
 		}
@@ -116,19 +120,22 @@ func (c *Client) freeGarbage(ctx context.Context, upload uploadRef, isSuspected 
 	if err := c.fenceCommits(ctx, upload); err != nil {
 		return err
 	}
-	prefixes, err := c.listGarbage(ctx, upload)
-	if err != nil || slices.Contains(prefixes, upload.getDirectory()) && postpone != nil &&
-		postpone(ctx, object.Upload{Bucket: upload.bucket, Key: upload.key, ID: upload.id}) {
+	committed, err := c.findObject(ctx, upload)
+	// No checkpoint refers to the parts of an upload that has become a tile.
+	if err != nil || committed == nil && postpone != nil && postpone(ctx, object.Upload{Bucket: upload.bucket, Key: upload.key, ID: upload.id}) {
+		return err
+	}
+	prefixes, err := c.listGarbage(ctx, upload, committed)
+	if err != nil {
 		return err
 	}
 	return c.deletePieces(ctx, upload, prefixes)
 }
 
-// listGarbage returns the key prefixes of the upload that its key does not refer to now.
-func (c *Client) listGarbage(ctx context.Context, upload uploadRef) ([]string, error) {
-	object, err := c.findObject(ctx, upload)
-	if err != nil || !object.hasPieces() {
-		return []string{upload.getDirectory()}, err
+// listGarbage returns the key prefixes of the upload that object, a result of findObject, does not refer to.
+func (c *Client) listGarbage(ctx context.Context, upload uploadRef, object *manifest) ([]string, error) {
+	if !object.hasPieces() {
+		return []string{upload.getDirectory()}, nil
 	}
 	isUsed, err := c.listUsedGroups(ctx, upload, object)
 	if errors.Is(err, ErrChanged) {

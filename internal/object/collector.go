@@ -20,6 +20,8 @@ const (
 
 	maxQueuedRemovalCount = 4096
 	collectorConcurrency  = 16
+	// A transient failure is retried after delays that double up to maxRetryDelay, about two minutes in all.
+	minRetryDelay, maxRetryDelay = time.Second, 64 * time.Second
 )
 
 // Collector frees the pieces of the objects and uploads that a node's shards have just removed. What it
@@ -29,7 +31,7 @@ type Collector struct {
 	maps      clustermap.Source
 	store     Store
 	signal    sched.Signal
-	// postponedFrees limits those that run at a time.
+	// postponedFrees limits the postponed and retried frees that run at a time.
 	postponedFrees *sched.Semaphore
 
 	mutex sync.Mutex
@@ -38,6 +40,8 @@ type Collector struct {
 	overflowPrefixes map[string]string
 	// isPostponed has the uploads whose frees wait for a checkpoint.
 	isPostponed map[Upload]bool
+	// retryCount is the number of frees that are being retried.
+	retryCount int
 }
 
 type removal struct {
@@ -86,7 +90,7 @@ func (c *Collector) addRemoval(routingKey tile.RoutingKey, encodedManifest []byt
 	c.overflowPrefixes[bucket] = key
 }
 
-// Run never returns. SweepUploads repeats what fails here.
+// Run never returns. SweepUploads repeats what keeps failing here.
 func (c *Collector) Run() {
 	ctx := context.Background()
 	for c.signal.Wait(ctx, sched.Forever) {
@@ -95,12 +99,37 @@ func (c *Collector) Run() {
 		c.queue, c.overflowPrefixes = nil, map[string]string{}
 		c.mutex.Unlock()
 		sched.RunLimited(c.scheduler, len(removals), collectorConcurrency, func(index int) {
-			_ = c.collectRemoval(ctx, removals[index])
+			c.runWithRetries(func() error { return c.collectRemoval(ctx, removals[index]) })
 		})
 		for _, bucket := range slices.Sorted(maps.Keys(overflowPrefixes)) {
-			_ = c.store.Sweep(ctx, Sweep{Bucket: bucket, Prefix: overflowPrefixes[bucket], Postpone: c.postponeFree})
+			c.runWithRetries(func() error { return c.SweepUploads(ctx, Sweep{Bucket: bucket, Prefix: overflowPrefixes[bucket]}) })
 		}
 	}
+}
+
+// runWithRetries calls free once. After a transient error, another task retries it, so that it delays no other removal.
+func (c *Collector) runWithRetries(free func() error) {
+	if !c.store.IsTransient(free()) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.retryCount < maxQueuedRemovalCount {
+		c.retryCount++
+		c.scheduler.Go(func() { c.retryFree(free) })
+	}
+}
+
+func (c *Collector) retryFree(free func() error) {
+	for delay, isFailing := minRetryDelay, true; isFailing && delay <= maxRetryDelay; delay *= 2 {
+		sched.Sleep(c.scheduler, delay)
+		c.postponedFrees.Acquire(context.Background(), 1, sched.Forever)
+		isFailing = c.store.IsTransient(free())
+		c.postponedFrees.Release(1)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.retryCount--
 }
 
 // collectRemoval closes the upload, whose writer may have crashed after its commit. The removal may
@@ -156,9 +185,12 @@ func (c *Collector) freeAfterCheckpoint(upload Upload, waitForCheckpoint func(ti
 	sched.Sleep(c.scheduler, time.Second)
 	if waitForCheckpoint(c.maps.GetMap().Settings.ReclaimTime) {
 		c.postponedFrees.Acquire(ctx, 1, sched.Forever)
-		if isOpen, err := c.store.IsOpen(ctx, upload); err == nil && !isOpen {
-			_ = c.store.FreeGarbage(ctx, upload, false, nil) // A sweep repeats what fails.
-		}
+		c.runWithRetries(func() error {
+			if isOpen, err := c.store.IsOpen(ctx, upload); err != nil || isOpen {
+				return err
+			}
+			return c.store.FreeGarbage(ctx, upload, false, nil)
+		})
 		c.postponedFrees.Release(1)
 	}
 	c.mutex.Lock()

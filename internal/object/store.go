@@ -72,6 +72,8 @@ type Store interface {
 	// Sweep closes the abandoned and the committed uploads under a prefix, and frees the garbage of the closed ones.
 	Sweep(ctx context.Context, sweep Sweep) error
 
+	// IsTransient reports whether a later call may succeed after an error of the other methods.
+	IsTransient(err error) bool
 	// IsOverload reports whether an error of the other methods is due to an overload.
 	IsOverload(err error) bool
 }

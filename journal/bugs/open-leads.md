@@ -167,7 +167,6 @@ Lost writes or wrong answers:
 
 Seen, and not traced:
 
-- `TestLargeObjects/overwritten_read` [failed once](write-ordering/overwritten-read-failure.md) under load.
 - One simulated purge was refused with "cluster map is out of date".
 - `TestSplitDoesNotStayPendingOnFullJournals` and `TestPurgeThatKeepsFailingReturnsItsError` failed with another schedule, before the new space rule.
 - `TestRandomFullClusters` fails with seed 91, by the known padding of shared segments. Any change can move that into its default seeds.
@@ -237,6 +236,7 @@ late 412s for large objects and DeleteObjects, relabeling after a readmission, a
 Once, at 054213a3, during a stall of the whole machine of 15 s, `TestLargeObjects/overwritten_read` ended with `live_bytes` at exactly 64 MiB, a minute after an acknowledged overwrite of 64 MiB by 5 MiB.
 Two explanations fit. The collector dropped its one attempt to free the old pieces, which that test has no sweep to repeat, and the last status lacked the shard of the new ones. Or the overwrite was lost.
 About 350 repeats with paused and starved nodes showed neither, and the history checker found nothing with large objects under long pauses. The test now reads the object back, and prints the problems of the status.
+The collector now [retries](large-objects/old-pieces-wait-for-checkpoint-credit.md), and no longer waits for checkpoint credit.
 
 ## After the fixes of level 4
 

@@ -7,16 +7,17 @@ func (c *Checkpointer) AnswerUploadQuery(kind protocol.UploadQueryKind) (require
 	c.runner.lock()
 	defer c.runner.unlock()
 	status := c.state.GetCheckpointStatus()
-	if kind == protocol.QueryOverwrites {
+	requiredIndex, coveredIndex = status.UrgentIndex, c.retention.getCheckpointedIndex()
+	if kind == protocol.QueryOverwrites || kind == protocol.QueryOverwritesAndCheckpoint {
+		requiredIndex = status.OverwrittenIndex
 		// The checkpoint that stands in for a child's first one may lack an overwrite from before the split.
 		if c.state.GetRangeState().Depth > 0 && !status.Manifest.HasRecords() {
-			status.OverwrittenIndex = max(status.OverwrittenIndex, 1)
+			requiredIndex = max(requiredIndex, 1)
 		}
-		return status.OverwrittenIndex, c.retention.getCheckpointedIndex()
 	}
-	if kind == protocol.QueryPiecesAndCheckpoint && status.UrgentIndex > c.retention.getCheckpointedIndex() {
+	if (kind == protocol.QueryPiecesAndCheckpoint || kind == protocol.QueryOverwritesAndCheckpoint) && requiredIndex > coveredIndex {
 		c.isRequested = true
 		c.scheduleCheckpoint(c.term.Maps.GetMap())
 	}
-	return status.UrgentIndex, c.retention.getCheckpointedIndex()
+	return requiredIndex, coveredIndex
 }

@@ -18,6 +18,8 @@ const (
 	QueryPieces
 	// QueryPiecesAndCheckpoint is QueryPieces, and makes a checkpoint due.
 	QueryPiecesAndCheckpoint
+	// QueryOverwritesAndCheckpoint is QueryOverwrites, and makes a checkpoint due. It needs level 4.
+	QueryOverwritesAndCheckpoint
 )
 
 // UploadQuery asks about an upload to Key, and needs the verb write. It travels in a ScanRequest without selections.
@@ -28,7 +30,7 @@ type UploadQuery struct {
 
 // GetRoutingKey returns a key of the shard that answers the query.
 func (q *UploadQuery) GetRoutingKey(bucket string) tile.RoutingKey {
-	if q.Kind >= QueryPieces {
+	if q.Kind == QueryPieces || q.Kind == QueryPiecesAndCheckpoint {
 		return tile.NewRoutingKey(bucket+tile.PiecesSuffix, tile.NewUploadKey(q.Key, q.UploadID)+"/")
 	}
 	return tile.NewRoutingKey(bucket, q.Key)
@@ -45,7 +47,7 @@ func readUploadQuery(reader *wire.Reader) UploadQuery {
 	if reader.Len() == 0 {
 		return UploadQuery{}
 	}
-	kind := UploadQueryKind(reader.Int(int(QueryPiecesAndCheckpoint)))
+	kind := UploadQueryKind(reader.Int(int(QueryOverwritesAndCheckpoint)))
 	if kind == 0 {
 		return UploadQuery{}
 	}
