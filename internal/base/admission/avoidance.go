@@ -85,6 +85,9 @@ func (b *AvoidanceBudget) TakeCredit(kind Avoidance, cost int, now time.Duration
 
 // GetCounts returns the budget's counters.
 func (b *AvoidanceBudget) GetCounts() AvoidanceCounts {
+	if b == nil {
+		return AvoidanceCounts{}
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.counts

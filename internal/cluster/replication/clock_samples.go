@@ -34,7 +34,8 @@ func (h *Host) reportReceipt() {
 func (p *peer) addClockMessages(address string) {
 	h, exchange := p.host, &p.clock
 	if exchange.reading.kind != 0 {
-		p.messages, exchange.reading.kind = exchange.reading.appendTo(p.messages), 0
+		p.addMessage(&exchange.reading)
+		exchange.reading.kind = 0
 	}
 	if h.config.PeerClocks == nil || h.config.PeerClocks.GetLastEventTime() <= exchange.lastQueryTime || !h.hasLevel3() {
 		return
@@ -46,8 +47,7 @@ func (p *peer) addClockMessages(address string) {
 	if exchange.lastQueryTime = now; address != exchange.address {
 		exchange.address, exchange.firstQueryTime = address, now
 	}
-	query := message{kind: kindClockQuery, term: h.boots.getCurrent().bootID, hint: uint64(now)}
-	p.messages = query.appendTo(p.messages)
+	p.addMessage(&message{kind: kindClockQuery, term: h.boots.getCurrent().bootID, hint: uint64(now)})
 }
 
 func (p *peer) handleClockMessage(m *message) {

@@ -1,6 +1,10 @@
 package replication
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"stripeseal/internal/base/admission"
+)
 
 // StagingCounts counts how a node's leaders have stored payloads since it started.
 type StagingCounts struct {
@@ -10,11 +14,14 @@ type StagingCounts struct {
 	CopiedCount int64
 	// TruncationCount counts the elections that removed an uncommitted entry that nobody could decode.
 	TruncationCount int64
+	Traffic         TrafficCounts
+	Avoidance       admission.AvoidanceCounts
 }
 
 type stagingCounters struct {
 	bytesByDataCount             [maxDataCount + 1]atomic.Int64
 	copiedCount, truncationCount atomic.Int64
+	traffic                      trafficCounters
 }
 
 // GetStagingCounts returns the node's counters.
@@ -23,5 +30,6 @@ func (h *Host) GetStagingCounts() StagingCounts {
 	for dataCount := range counts.BytesByCode {
 		counts.BytesByCode[dataCount] = h.counters.bytesByDataCount[dataCount].Load()
 	}
+	counts.Traffic, counts.Avoidance = h.counters.traffic.getCounts(), h.config.Avoidance.GetCounts()
 	return counts
 }

@@ -62,6 +62,7 @@ type peer struct {
 	challengeTick           int64
 	isHeartbeatDue          bool
 	messages                []byte
+	contents                batchContents
 	payloads                [][]byte
 	payloadSize             int
 	clock                   clockExchange
@@ -259,7 +260,7 @@ func (p *peer) enqueue(sent *message) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.messages = sent.appendTo(p.messages)
+	p.addMessage(sent)
 	for _, part := range sent.payloads {
 		p.payloads = append(p.payloads, part)
 		p.payloadSize += len(part)
@@ -269,6 +270,12 @@ func (p *peer) enqueue(sent *message) {
 	} else {
 		p.hasOutput.Store(true)
 	}
+}
+
+// addMessage requires the mutex.
+func (p *peer) addMessage(sent *message) {
+	p.messages = sent.appendTo(p.messages)
+	p.contents[sent.kind.getTrafficKind()]++
 }
 
 func (p *peer) flush() {
@@ -310,7 +317,9 @@ func (p *peer) sendBatch() {
 	if address != "" && p != h.self && h.isConnected() {
 		body := append(append(make([][]byte, 0, 1+len(p.payloads)), sent.encode()), p.payloads...)
 		p.isSendFailing.Store(!h.config.Transport.Send(address, rpc.MethodRaftBatch, body...))
+		h.counters.traffic.addBatch(&p.contents)
 	}
+	clear(p.contents[:])
 	clear(p.payloads)
 	p.messages, p.payloads, p.payloadSize, p.isHeartbeatDue = p.messages[:0], p.payloads[:0], 0, false
 }

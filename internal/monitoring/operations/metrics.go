@@ -86,6 +86,7 @@ func (s *Service) collectNodeMetrics(output metricWriter) {
 	}
 	output.writeCounter("staging_copy_entries_total", "Coded payloads that were also sent whole, because a voter was late.", staging.CopiedCount)
 	output.writeCounter("staging_truncations_total", "Elections that removed an uncommitted entry with too few fragments.", staging.TruncationCount)
+	output.writeReplicationCounts(&staging)
 	output.writeFlag("refusing_writes", "Whether the shards that this node leads keep refusing writes.", node.GetRefusal() != "")
 	isSSDHung := node.IsSSDHung()
 	output.writeDeviceState(0, isSSDHung, isSSDHung)
