@@ -11,9 +11,12 @@ import (
 // Period is the time between two aligned rounds.
 const Period = 8 * time.Millisecond
 
-// GetDelay returns the time from wallTime to the next aligned round. It is positive.
-func GetDelay(wallTime time.Time) time.Duration {
-	return Period - time.Duration(uint64(wallTime.UnixNano())%uint64(Period))
+// LongPeriod replaces it on a busy node whose peers are far away.
+const LongPeriod = 2 * Period
+
+// GetDelay returns the time from wallTime to the next aligned round of period. It is positive.
+func GetDelay(wallTime time.Time, period time.Duration) time.Duration {
+	return period - time.Duration(uint64(wallTime.UnixNano())%uint64(period))
 }
 
 const (

@@ -12,7 +12,7 @@ import (
 func getResponseTime(now time.Duration, waits bool) time.Duration {
 	const wallClockOffset, latency = 3300 * time.Microsecond, 1500 * time.Microsecond
 	if waits {
-		now += GetDelay(time.Unix(0, int64(now+wallClockOffset)))
+		now += GetDelay(time.Unix(0, int64(now+wallClockOffset)), Period)
 	}
 	return now + latency
 }

@@ -38,6 +38,8 @@ type peerClock struct {
 	samples []peerSample
 	// requestedAt is the start of the last call for a confirmation. It is in the future while that call waits to start.
 	requestedAt time.Duration
+	// carriedAt is when a replication message last had a query.
+	carriedAt time.Duration
 	// rateLimitAt is the earliest start that the rate limit allowed for that call.
 	rateLimitAt time.Duration
 	// isSampling is set from startSample to the end of the call, and isQueued until its start.
@@ -50,10 +52,8 @@ type peerClock struct {
 
 func (p *peerClock) getLatest() peerSample { return p.samples[len(p.samples)-1] }
 
+// add keeps the order of sentAt. A call can overtake a carried sample.
 func (p *peerClock) add(added peerSample) {
-	if len(p.samples) > 0 && added.sentAt < p.getLatest().sentAt {
-		return
-	}
 	if len(p.samples) >= maxSampleCount {
 		kept := p.samples[:1]
 		for _, next := range p.samples[1:] {
@@ -63,13 +63,18 @@ func (p *peerClock) add(added peerSample) {
 		}
 		p.samples = kept
 	}
-	p.samples, p.hasFailed = append(p.samples, added), false
+	index := len(p.samples)
+	for index > 0 && p.samples[index-1].sentAt > added.sentAt {
+		index--
+	}
+	p.hasFailed = p.hasFailed && index < len(p.samples)
+	p.samples = slices.Insert(p.samples, index, added)
 }
 
-// splitSamples returns the last samples that were requested before localTime, and all later ones.
+// splitSamples returns the samples that were requested before localTime, and all later ones.
 func (p *peerClock) splitSamples(localTime time.Duration) (before, after []peerSample) {
 	index := sort.Search(len(p.samples), func(index int) bool { return p.samples[index].sentAt >= localTime })
-	return p.samples[max(index-baseSampleCount, 0):index], p.samples[index:]
+	return p.samples[:index], p.samples[index:]
 }
 
 // getMinElapsed returns the least time that has passed on the peer's clock between localTime and the latest sample.
@@ -82,13 +87,21 @@ func (p *peerClock) getMinElapsed(localTime time.Duration) (elapsed time.Duratio
 	return elapsed
 }
 
-// getMaxLoss returns the most that the local clock has lost on the peer's between localTime and the latest sample.
-func (p *peerClock) getMaxLoss(localTime time.Duration) time.Duration {
-	loss, latest := sched.Forever, p.getLatest()
+// getMaxLoss returns the most that the local clock has lost on the peer's between localTime and a sample that was
+// requested at calledAt or later, or sched.Forever.
+func (p *peerClock) getMaxLoss(localTime, calledAt time.Duration) time.Duration {
+	loss, baseCount := sched.Forever, 0
 	before, _ := p.splitSamples(localTime)
-	for _, base := range before {
-		if base.receivedAt <= localTime {
+	_, recent := p.splitSamples(calledAt)
+	for _, base := range slices.Backward(before) {
+		if base.receivedAt > localTime {
+			continue
+		}
+		for _, latest := range recent {
 			loss = min(loss, latest.wallTime-base.wallTime-(latest.sentAt-base.receivedAt))
+		}
+		if baseCount++; baseCount == baseSampleCount {
+			break
 		}
 	}
 	return loss
@@ -107,14 +120,23 @@ type peerClocks struct {
 	samplerWakesAt time.Duration
 }
 
+// findPeer returns nil if address has no sample. It requires the mutex.
+func (c *peerClocks) findPeer(address string) *peerClock {
+	if index := slices.IndexFunc(c.peers, func(peer *peerClock) bool { return peer.address == address }); index >= 0 {
+		return c.peers[index]
+	}
+	return nil
+}
+
 func (c *peerClocks) addSample(address string, sample peerSample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index := slices.IndexFunc(c.peers, func(peer *peerClock) bool { return peer.address == address })
-	if index < 0 {
-		index, c.peers = len(c.peers), append(c.peers, &peerClock{address: address})
+	peer := c.findPeer(address)
+	if peer == nil {
+		peer = &peerClock{address: address}
+		c.peers = append(c.peers, peer)
 	}
-	c.peers[index].add(sample)
+	peer.add(sample)
 	c.lastSentAt.Store(max(c.lastSentAt.Load(), int64(sample.sentAt)))
 }
 
@@ -181,10 +203,7 @@ func (c *Clock) ConfirmTimeWithin(localTime, limit, timeout time.Duration) time.
 func (c *Clock) ConfirmProgress(localTime, maxLoss time.Duration) bool {
 	calledAt := c.config.Scheduler.Now()
 	return maxLoss >= c.confirmBound(maxLoss, resampleTimeout, func(peer *peerClock) time.Duration {
-		if peer.getLatest().sentAt < calledAt {
-			return sched.Forever
-		}
-		return peer.getMaxLoss(localTime)
+		return peer.getMaxLoss(localTime, calledAt)
 	})
 }
 

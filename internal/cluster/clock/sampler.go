@@ -10,8 +10,7 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// This file makes the calls that add samples to peerClocks. A node that takes writes makes hundreds a second, so one
-// task starts them all, and none waits for a response.
+// This file makes the calls that add samples to peerClocks. One task starts them all, and none waits for a response.
 
 const (
 	// After a burst of sampleBurstCount samples, a peer gives one every minSampleInterval.
@@ -29,24 +28,38 @@ func serveSamples(server rpc.Server, scheduler sched.Scheduler) {
 	})
 }
 
-// sampleEventPeers calls eventPeerCount responsive peers. It requires the mutex.
-func (c *Clock) sampleEventPeers(now time.Duration) {
+// sampleEventPeers calls peers until eventPeerCount responsive ones have been asked since eventAt. It requires the mutex.
+func (c *Clock) sampleEventPeers(eventAt, now time.Duration) {
 	responsiveCount := 0
 	for _, peer := range c.peerClocks.peers {
-		isTimeoutElapsed := now-peer.requestedAt >= resampleTimeout
-		if !peer.hasFailed && (!peer.isSampling || !isTimeoutElapsed) {
+		if peer.getQueryTime() >= eventAt && peer.isResponsive(now) {
+			responsiveCount++
+		}
+	}
+	for _, peer := range c.peerClocks.peers {
+		if responsiveCount >= eventPeerCount {
+			return
+		}
+		if peer.getQueryTime() >= eventAt {
+			continue
+		}
+		if peer.isResponsive(now) {
 			responsiveCount++
 		}
 		if peer.isSampling {
 			peer.needsSample = peer.needsSample || peer.requestedAt <= now
-		} else if !peer.hasFailed || isTimeoutElapsed {
+		} else if !peer.hasFailed || now-peer.requestedAt >= resampleTimeout {
 			c.startSample(peer)
-		}
-		if responsiveCount == eventPeerCount {
-			return
 		}
 	}
 }
+
+func (p *peerClock) isResponsive(now time.Duration) bool {
+	return !p.hasFailed && (!p.isSampling || now-p.requestedAt < resampleTimeout)
+}
+
+// getQueryTime returns when the peer was last asked for a sample.
+func (p *peerClock) getQueryTime() time.Duration { return max(p.requestedAt, p.carriedAt) }
 
 // startSample requires the mutex.
 func (c *Clock) startSample(peer *peerClock) {

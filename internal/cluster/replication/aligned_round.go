@@ -29,8 +29,10 @@ func (p *payloadRate) startTick() {
 	p.recentCount.Add(-(p.recentCount.Load() + payloadRateTicks - 1) / payloadRateTicks)
 }
 
-// GetPayloadRate implements Replica.
-func (r *replica) GetPayloadRate() int {
+func (p *payloadRate) getRate() int {
 	const countPerRate = payloadRateTicks * payloadRateTicks * tickInterval / time.Second
-	return int(r.host.payloadRate.recentCount.Load() / int64(countPerRate))
+	return int(p.recentCount.Load() / int64(countPerRate))
 }
+
+// GetPayloadRate implements Replica.
+func (r *replica) GetPayloadRate() int { return r.host.payloadRate.getRate() }

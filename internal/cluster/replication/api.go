@@ -140,6 +140,8 @@ type Replica interface {
 	SendProposals()
 	// GetPayloadRate returns the records with payloads that the node's journal takes in a second. It takes no lock.
 	GetPayloadRate() int
+	// IsPaced reports whether the peers are so far away that the node limits the rate of its rounds. It takes no lock.
+	IsPaced() bool
 	// DeferHandover postpones a planned change of leader, by a few seconds at most, until the
 	// returned function is called. It returns ErrNotLeader once such a change has begun. If
 	// isForClient, it succeeds for as long as the change waits for other work anyway.
@@ -148,7 +150,7 @@ type Replica interface {
 	// after this call is linearizable if the check succeeds. All groups of a node share rounds.
 	ConfirmLeadership(term uint64) Confirmation
 	// NotifyConfirmation is ConfirmLeadership without a waiting task. It notifies listener from
-	// another task, which holds no mutex. The check may wait until the result is started.
+	// another task, which holds no mutex. The check may wait until the result is started, and if IsPaced, for the next round.
 	NotifyConfirmation(term uint64, listener ConfirmationListener) rpc.Starter
 	// ReadPayload returns length bytes at offset of a retained payload, whose CRC32C must be
 	// checksum. It tries the local journal and then the other replicas, and has a corrupt copy

@@ -17,6 +17,8 @@ type checkedClocks struct {
 func (c *checkedClocks) RequestSamples()                 { c.lastEventAt = c.process.Now() }
 func (c *checkedClocks) GetLastEventTime() time.Duration { return c.lastEventAt }
 
+func (*checkedClocks) NoteQuery(string, time.Duration) {}
+
 func (c *checkedClocks) AddSample(address string, wallTime, sentAt time.Duration) {
 	c.cluster.clockSampleCount++
 	age := time.Duration(c.process.WallTime().UnixNano()) - wallTime

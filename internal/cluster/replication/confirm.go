@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/base/rounds"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/transport/rpc"
 )
@@ -19,6 +20,8 @@ const (
 	confirmTimeout       = time.Second
 	// lateConfirmTicks is how long a peer that answered late is asked last.
 	lateConfirmTicks = 10
+	// A round of proposals takes eight batches, and one of confirmations four. With these costs, the limiter admits 500 a second.
+	proposalRoundCost, confirmRoundCost = rounds.LongPeriod, rounds.LongPeriod / 2
 	// maxInlineListenerCount is the number of listeners that one task notifies.
 	maxInlineListenerCount = 32
 )
@@ -56,15 +59,19 @@ type round struct {
 }
 
 // confirmer runs the node's confirmation rounds. Checks that arrive while a round is in flight
-// wait for the next, which starts when that round has finished or has been hedged.
+// wait for the next, which starts when that round has finished or has been hedged. On a paced node, the checks of
+// listeners also wait for the limiter, or for the next round of proposals, whose batches they share.
 type confirmer struct {
 	host *Host
 
-	mutex   sync.Mutex
-	queued  []*confirmation
-	current *round
-	hedged  []*round
-	pending map[uint64]*confirmation
+	mutex  sync.Mutex
+	queued []*confirmation
+	// isUrgent means that a task waits for a queued check.
+	isUrgent bool
+	limiter  rounds.Limiter
+	current  *round
+	hedged   []*round
+	pending  map[uint64]*confirmation
 	// confirmed has the listeners whose checks the batches that are being handled have completed.
 	confirmed    []ConfirmationListener
 	hasConfirmed atomic.Bool
@@ -99,6 +106,7 @@ func (r *replica) queueCheck(term uint64, listener ConfirmationListener) *confir
 	if listener != nil {
 		check.listeners = append(check.listeners, listener)
 	}
+	c.isUrgent = c.isUrgent || listener == nil
 	return check
 }
 
@@ -112,22 +120,58 @@ func (h *Host) GetLastConfirmationID() uint64 {
 // Start implements rpc.Starter. If a round is running, its end starts the next one.
 func (c *confirmer) Start() {
 	c.mutex.Lock()
-	isIdle := c.current == nil
-	c.startRoundIfIdle()
+	isStarted := c.startRoundIfIdle()
 	c.mutex.Unlock()
-	if isIdle {
+	if isStarted {
 		c.host.flushPeers()
 	}
 }
 
-func (c *confirmer) startRoundIfIdle() {
-	if c.current != nil || len(c.queued) == 0 {
+// joinProposals precedes the sending of a round of proposals.
+func (c *confirmer) joinProposals() {
+	if !c.host.isPaced.Load() {
 		return
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	now := c.host.scheduler.Now()
+	c.limiter.AddRound(now, proposalRoundCost)
+	if len(c.queued) > 0 {
+		c.startRound(now)
+	}
+}
+
+// getStartTime returns when the queued checks get a round of their own, or sched.Forever.
+func (c *confirmer) getStartTime(now time.Duration) time.Duration {
+	switch {
+	case c.current != nil || len(c.queued) == 0:
+		return sched.Forever
+	case c.isUrgent || !c.host.isPaced.Load():
+		return now
+	}
+	return now + c.limiter.GetDelay(now)
+}
+
+func (c *confirmer) startRoundIfIdle() (isStarted bool) {
+	now := c.host.scheduler.Now()
+	if startTime := c.getStartTime(now); startTime > now {
+		c.host.wakeTimersAt(startTime)
+		return false
+	}
+	if c.host.payloadRate.getRate() >= minBusyPayloadRate {
+		c.limiter.AddRound(now, confirmRoundCost)
+	}
+	c.startRound(now)
+	return true
+}
+
+func (c *confirmer) startRound(now time.Duration) {
+	if c.current != nil {
+		c.hedged = append(c.hedged, c.current)
+	}
 	hedgeDelay := min(max(c.latency.getTimeout(), minConfirmHedgeDelay), maxConfirmHedgeDelay)
 	started := &round{checks: c.queued, pendingCount: len(c.queued), startTime: now, nextTime: now + hedgeDelay}
-	c.current, c.queued = started, nil
+	c.current, c.queued, c.isUrgent = started, nil, false
 	for _, check := range started.checks {
 		r := check.replica
 		c.nextID++
@@ -246,7 +290,7 @@ func notifyListeners(listeners []ConfirmationListener, err error) {
 func (c *confirmer) getDeadline() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	deadline := sched.Forever
+	deadline := c.getStartTime(c.host.scheduler.Now())
 	if c.current != nil {
 		deadline = c.current.nextTime
 	}

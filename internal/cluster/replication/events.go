@@ -152,9 +152,13 @@ func (h *Host) startTick() {
 	h.payloadRate.startTick()
 	h.detectStalledReads(tick)
 	h.updateIndexBacklog(tick)
+	roundTrips := make([]time.Duration, 0, 2*clustermap.VoterCount)
 	for _, p := range h.peers.list() {
-		p.startTick(tick)
+		if roundTrip := p.startTick(tick); p.isLive.Load() {
+			roundTrips = append(roundTrips, roundTrip)
+		}
 	}
+	h.updatePacing(roundTrips)
 	if h.needsRollbackMarker() {
 		h.rollbackMarkerSignal.Notify()
 	}

@@ -105,6 +105,7 @@ type Host struct {
 	hasIndexBacklog  atomic.Bool
 	// readStalls belongs to the ticker.
 	readStalls device.ReadStallDetector
+	isPaced    atomic.Bool
 	// isSuspended is set by SetSuspended.
 	isSuspended atomic.Bool
 	// isStopping is set by HandOver.

@@ -172,7 +172,10 @@ func (r *replica) Propose(term uint64, proposal Proposal) (uint64, error) {
 	return reference.Index, nil
 }
 
-func (r *replica) SendProposals() { r.host.flushPeers() }
+func (r *replica) SendProposals() {
+	r.host.confirmer.joinProposals()
+	r.host.flushPeers()
+}
 
 // offerProposedPayload takes the fragments of payload in any code, or nil.
 func (r *replica) offerProposedPayload(reference PayloadRef, payload [][]byte, dataCount int, fragments *[clustermap.VoterCount]framedPart) {

@@ -83,7 +83,8 @@ const (
 	kindCommitNotice
 	// kindClockQuery is for no replica, and needs feature level 3. term is the sender's boot ID, and hint its monotonic time.
 	kindClockQuery
-	// kindClockReading repeats both. index is the wall time, in Unix nanoseconds, at which the query arrived.
+	// kindClockReading repeats both. index is the wall time, in Unix nanoseconds, at which the query arrived. With flag, it
+	// is that at which the batch left, and commit is the time in between.
 	kindClockReading
 )
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/rpc"
@@ -61,11 +62,15 @@ type peer struct {
 	requestedTick           int64
 	challengeTick           int64
 	isHeartbeatDue          bool
-	messages                []byte
-	contents                batchContents
-	payloads                [][]byte
-	payloadSize             int
-	clock                   clockExchange
+	// hasTraffic means that a batch has left in this tick for another cause than a heartbeat.
+	hasTraffic bool
+	// isHeartbeatHeld means that the heartbeat and the claims wait for such a batch, or for the next tick.
+	isHeartbeatHeld bool
+	messages        []byte
+	contents        batchContents
+	payloads        [][]byte
+	payloadSize     int
+	clock           clockExchange
 }
 
 func newPeer(host *Host, node clustermap.NodeID) *peer {
@@ -141,14 +146,17 @@ func (p *peer) updateLiveness() {
 	}
 }
 
-// startTick updates the liveness. The heartbeat leaves with the next flush.
-func (p *peer) startTick(tick int64) {
+// startTick updates the liveness, and returns the least round trip. The heartbeat leaves with the next flush.
+func (p *peer) startTick(tick int64) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.updateLiveness()
+	p.isHeartbeatHeld = p.hasTraffic && !p.isHeartbeatDue && p.host.isPaced.Load() && !p.host.tick.period.Load().isIdle
+	p.hasTraffic = false
 	if tick-max(p.neededTick.Load(), p.requestedTick) < heartbeatLingerTicks {
 		p.isHeartbeatDue = true
 	}
+	return p.clock.roundTrip.getLeast()
 }
 
 // markNeeded keeps the heartbeats going, and sends the first one without waiting for a tick.
@@ -161,7 +169,7 @@ func (p *peer) markNeeded(tick int64) {
 }
 
 func (p *peer) scheduleHeartbeat() {
-	p.isHeartbeatDue = true
+	p.isHeartbeatDue, p.isHeartbeatHeld = true, false
 	p.hasOutput.Store(true)
 }
 
@@ -294,7 +302,7 @@ func (p *peer) flush() {
 }
 
 func (p *peer) sendPending() {
-	if p.isHeartbeatDue || len(p.messages) > 0 {
+	if p.contents.getCause() != trafficHeartbeat || !p.isHeartbeatHeld && (p.isHeartbeatDue || len(p.messages) > 0) {
 		p.sendBatch()
 	}
 }
@@ -319,6 +327,7 @@ func (p *peer) sendBatch() {
 		p.isSendFailing.Store(!h.config.Transport.Send(address, rpc.MethodRaftBatch, body...))
 		h.counters.traffic.addBatch(&p.contents)
 	}
+	p.hasTraffic, p.isHeartbeatHeld = p.hasTraffic || p.contents.getCause() != trafficHeartbeat, false
 	clear(p.contents[:])
 	clear(p.payloads)
 	p.messages, p.payloads, p.payloadSize, p.isHeartbeatDue = p.messages[:0], p.payloads[:0], 0, false

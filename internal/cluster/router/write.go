@@ -212,7 +212,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 		w.trailer.MayWait, w.mayWait = w.mayWait && w.trailer.HasLevel3, false
 		sentAt, roundDelay := w.router.scheduler.Now(), time.Duration(0)
 		if w.trailer.MayWait {
-			roundDelay = rounds.GetDelay(w.router.scheduler.WallTime())
+			roundDelay = rounds.GetDelay(w.router.scheduler.WallTime(), rounds.Period)
 		}
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
 		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), 0)+w.timeout/2, w.appendTrailer(body))

@@ -66,7 +66,7 @@ func (w *writeState) appendTrailer(body [][]byte) [][]byte {
 	// A fast local clock would date this call before the deadline of one that was abandoned earlier.
 	// An age of up to maxClockError uses the existing samples, without a wait.
 	if w.router.Clock != nil {
-		calledAt = w.router.Clock.ConfirmTime(calledAt, calledAt+maxClockError)
+		calledAt = w.router.Clock.ConfirmWaitStart(calledAt, maxClockError, w.timeout)
 	}
 	w.trailer.Timing.Age = w.router.scheduler.Now() - calledAt
 	if ticket := w.write.ticket; ticket != nil {

@@ -176,7 +176,7 @@ func (o *Orderer) SetOrigin(write *state.WriteOperation, precondition *sequencer
 	write.Origin, startedAt = precondition.DescribeLoggedOrigin(o.term.Sequencer)
 	write.Origin.Age = max(min(precondition.Timing.Age, precondition.ReceivedAt-startedAt), 0)
 	if arrivedAt := startedAt + write.Origin.Age; o.term.Now()-arrivedAt > minLoggedWaitTime {
-		confirmedAt := o.term.Clock.ConfirmTimeWithin(arrivedAt, arrivedAt+minLoggedWaitTime, loggedWaitTimeout)
+		confirmedAt := o.term.Clock.ConfirmWaitStart(arrivedAt, minLoggedWaitTime, loggedWaitTimeout)
 		write.Origin.Age += o.term.Now() - confirmedAt
 	}
 }

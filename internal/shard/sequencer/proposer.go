@@ -27,6 +27,8 @@ const (
 	// roundTimeSampleCount is the number of rounds over which meanRoundTime averages. A sample is at most maxRoundTimeSample,
 	// so that one stall does not count as a slow network.
 	roundTimeSampleCount, maxRoundTimeSample = 64, 3 * rounds.Period
+	// From minLongPeriodRate operations a second, a paced node aligns its rounds to rounds.LongPeriod.
+	minLongPeriodRate = 40
 	// rateInterval is the time over which a rateMeter counts.
 	rateInterval = 500 * time.Millisecond
 	// wakeTolerance exceeds the difference between two conversions of a wall time to a monotonic one.
@@ -75,6 +77,9 @@ type Proposer struct {
 	isUrgent      bool
 	isRunning     bool
 	operationRate rateMeter
+	// period is that of the aligned rounds. Until limitedUntil, limiter bounds the rate of the others.
+	period, limitedUntil time.Duration
+	limiter              rounds.Limiter
 	// meanRoundTime is a moving average of the time from the start of a round to its last apply.
 	meanRoundTime time.Duration
 	// wakeTime is when the task checks for a round without a notification.
@@ -86,7 +91,7 @@ type Proposer struct {
 
 // NewProposer starts the task for the rounds that have to wait.
 func NewProposer(scheduler sched.Scheduler) *Proposer {
-	p := &Proposer{scheduler: scheduler, signal: scheduler.NewSignal()}
+	p := &Proposer{scheduler: scheduler, signal: scheduler.NewSignal(), period: rounds.Period}
 	scheduler.Go(func() {
 		for {
 			p.runRoundIfDue()
@@ -105,7 +110,7 @@ func (p *Proposer) planWakeup() time.Duration {
 	now := p.scheduler.Now()
 	timeout := p.getDelay(now)
 	if last := p.recent[roundsInFlight-1]; timeout == sched.Forever && last != nil && last.isAligned && now-p.lastStartTime < rounds.Period/2 {
-		timeout = rounds.GetDelay(p.scheduler.WallTime())
+		timeout = rounds.GetDelay(p.scheduler.WallTime(), p.period)
 	}
 	p.wakeTime = now + min(timeout, sched.Forever-now)
 	return timeout
@@ -116,13 +121,18 @@ func (p *Proposer) planWakeup() time.Duration {
 func (p *Proposer) schedule(waiting *Sequencer, isFirst, mayWait bool) {
 	p.mutex.Lock()
 	rate := p.operationRate.addOperation(p.scheduler.Now())
-	mayWait = mayWait && p.isAlignmentUseful(rate, waiting.Replica.GetPayloadRate())
+	if mayWait && rate >= minLongPeriodRate && waiting.Replica.IsPaced() {
+		// Closed-loop clients alone never start the limit.
+		p.period, p.limitedUntil = rounds.LongPeriod, p.scheduler.Now()+rateInterval
+	} else if mayWait {
+		p.period, mayWait = rounds.Period, p.isAlignmentUseful(rate, waiting.Replica.GetPayloadRate())
+	}
 	wasUrgent := p.isUrgent && len(p.waiting) > 0
 	if isFirst {
 		p.waiting = append(p.waiting, waiting)
 	}
 	if mayWait && p.alignedCount == 0 {
-		p.alignedTime = p.scheduler.Now() + rounds.GetDelay(p.scheduler.WallTime())
+		p.alignedTime = p.scheduler.Now() + rounds.GetDelay(p.scheduler.WallTime(), p.period)
 	}
 	if mayWait {
 		p.alignedCount++
@@ -163,6 +173,8 @@ func (p *Proposer) getDelay(now time.Duration) time.Duration {
 		return sched.Forever
 	case !p.isUrgent && now < p.alignedTime-wakeTolerance:
 		return p.alignedTime - now
+	case now < p.limitedUntil && p.limiter.GetDelay(now) > 0:
+		return p.limiter.GetDelay(now)
 	case p.recent[0] == nil || p.recent[0].entryCount.Load() == 0:
 		return 0
 	}
@@ -177,6 +189,7 @@ func (p *Proposer) runRoundIfDue() {
 		return
 	}
 	sequencers, started := p.waiting, &round{isAligned: !p.isUrgent, startTime: now}
+	p.limiter.AddRound(now, rounds.Period)
 	copy(p.recent[:], p.recent[1:])
 	p.recent[roundsInFlight-1] = started
 	p.waiting, p.alignedCount, p.isUrgent, p.isRunning, p.lastStartTime = nil, 0, false, true, now

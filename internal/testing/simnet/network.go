@@ -38,6 +38,7 @@ type Network struct {
 	faults       Faults
 	isBlocked    map[link]bool
 	isIsolated   map[string]bool
+	baseLatency  time.Duration
 	extraLatency map[string]time.Duration
 	faultyNodes  map[string]*faultyNode
 	// resetCounts counts the calls of ResetConnections. The link of an address to itself stands for all its links.
@@ -79,6 +80,9 @@ func (n *Network) Attach(process *sim.Process, address, accessKey string) *Endpo
 
 // SetFaults replaces the random faults.
 func (n *Network) SetFaults(faults Faults) { n.faults = faults }
+
+// SetBaseLatency adds latency to each direction of all links.
+func (n *Network) SetBaseLatency(latency time.Duration) { n.baseLatency = latency }
 
 // SetExtraLatency adds latency to all traffic from and to address. Zero removes it.
 func (n *Network) SetExtraLatency(address string, latency time.Duration) {
@@ -136,7 +140,7 @@ func (n *Network) drawLatency(path link) time.Duration {
 	if path.from == path.to {
 		return time.Microsecond
 	}
-	latency := minLatency + n.drawDuration(maxLatency-minLatency) + n.extraLatency[path.from] + n.extraLatency[path.to]
+	latency := n.baseLatency + minLatency + n.drawDuration(maxLatency-minLatency) + n.extraLatency[path.from] + n.extraLatency[path.to]
 	if n.hasFaultyEnd(path, func(node *faultyNode) bool { return n.drawFault(path, node.RetransmissionProbability) }) {
 		latency += retransmissionTimeout
 	}

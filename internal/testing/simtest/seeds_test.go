@@ -46,7 +46,7 @@ var expectedEvents = []string{
 	"wrote chunks for index", "copied blocks of a slide index", "deleting blocks of a slide index", "moved the pages of a listing table",
 	"restored a tile", "restore deleted a tile", "finished a job: version expiry", "retaining blocks", "restoring retained blocks",
 	"abandoned signed write", "resent write", "ticketed write", directoryDeleteAPI,
-	expiredCursorEvent, spanningCompletionEvent,
+	expiredCursorEvent, spanningCompletionEvent, "pacing the batches to distant peers",
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }
 
@@ -112,6 +112,9 @@ func runSeed(t *testing.T, seed uint64) *trial {
 	options, description := drawOptions(seed, faults, random)
 	return runTrial(t, options, func(r *trial) {
 		r.logEvent("%s", description)
+		if seed%7 < 2 {
+			r.Network.SetBaseLatency(remoteLatency)
+		}
 		r.idleReader = &caller{trial: r, process: r.Main, client: r.Dial(r.Main, "reader:1")}
 		if hasFault(faults, "wrong leader clock") || hasFault(faults, "common clock step") {
 			r.setDistantLifecycleRules()
