@@ -54,6 +54,8 @@ type Node struct {
 	Demotion Demotion `json:"demotion,omitzero"`
 	// SlowDisk is "", or the evidence that a capacity disk of a node in normal service is slow.
 	SlowDisk string `json:"slow_disk,omitempty"`
+	// SheddingEvidence is "", or why a node in normal service leads only the shards for which no other has room. It needs Level4.
+	SheddingEvidence string `json:"shedding_evidence,omitempty"`
 	// IsDraining marks a node whose replicas and chunks are being moved to other nodes.
 	IsDraining bool `json:"is_draining,omitempty"`
 	// HoldTime is what remains of a maintenance hold, during which a node that is down does not become lost.

@@ -249,6 +249,7 @@ func (a *Agent) callLeader(request leaderRequest, timeout time.Duration) (leader
 
 func (a *Agent) runHeartbeats(source Source) {
 	isConnected, isAwaitingLease := true, false
+	var countersDueAt time.Duration
 	for {
 		for a.isSuspended.Load() {
 			// The gateway still needs the map. A failure is repeated in the next interval.
@@ -257,10 +258,13 @@ func (a *Agent) runHeartbeats(source Source) {
 		}
 		sent := &heartbeat{
 			Location:     a.config.Location,
-			NodeCounters: NodeCounters{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation, Devices: source.GetDeviceCounters()},
+			NodeCounters: NodeCounters{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation},
 			NodeReport:   source.GetNodeReport(),
 		}
 		startedAt := a.config.Scheduler.Now()
+		if current := a.state.Load(); startedAt >= countersDueAt || !isLargeCluster(current) || !current.HasLevel(clustermap.Level4) {
+			sent.Devices, countersDueAt = source.GetDeviceCounters(), startedAt+counterInterval
+		}
 		_, failure := a.callLeader(leaderRequest{Heartbeat: sent}, refreshTimeout)
 		if failure != nil && isConnected {
 			a.config.Logger.Warn("heartbeat failed", "error", failure.Message)

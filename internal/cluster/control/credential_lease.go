@@ -68,13 +68,29 @@ func CanRenewLease(clusterMap *clustermap.Map, isSelected func(clustermap.NodeID
 	return canLeaderRenewLease(clusterMap.Nodes, isSelected) || selectsHalf(listLeaseVoters(clusterMap), isRemoved, isSelected)
 }
 
-// isInMinority requires l.mutex.
+// majorityEvidence is a time until which the heartbeats so far are those of half of the nodes of one map version.
+type majorityEvidence struct {
+	version    uint64
+	validUntil time.Duration
+}
+
+// isInMinority requires l.mutex. It seldom scans the nodes, although each heartbeat calls it.
 func (l *leader) isInMinority(current *state) bool {
 	now := l.config.Scheduler.Now()
-	return !canLeaderRenewLease(current.Nodes, func(id clustermap.NodeID) bool {
-		observed := l.getSession(current, id)
-		return observed.last != nil && now-observed.unresponsiveSince < downTimeout
-	})
+	if l.majority.version == current.Version && now < l.majority.validUntil {
+		return false
+	}
+	hasMajorityAt := func(at time.Duration) bool {
+		return canLeaderRenewLease(current.Nodes, func(id clustermap.NodeID) bool {
+			observed := l.getSession(current, id)
+			return observed.last != nil && at-observed.unresponsiveSince < downTimeout
+		})
+	}
+	if hasMajorityAt(now + heartbeatInterval) {
+		l.majority = majorityEvidence{version: current.Version, validUntil: now + heartbeatInterval}
+		return false
+	}
+	return !hasMajorityAt(now)
 }
 
 // checkMinorityChange refuses the changes that could turn a minority into a majority, which would then serve beside a

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"stripeseal/internal/base/sched"
@@ -23,7 +24,7 @@ const (
 var errInstallTimeout = errors.New("the SSD is still saving an earlier map")
 
 // install makes a newer map durable, and then current. Only a change that is confined to the records
-// of nodes takes effect first: those follow the heartbeats, and a failover must not wait for an SSD.
+// of nodes and to the preferred leaders takes effect first: those follow the heartbeats, and a failover must not wait for an SSD.
 func (a *Agent) install(changes *delta) error {
 	if err := a.acceptLevel(changes); err != nil {
 		return err
@@ -51,7 +52,7 @@ func (a *Agent) install(changes *delta) error {
 	a.versions.addVersion(next.Version, a.config.Scheduler.Now())
 	switch {
 	case a.isProvisional.Load():
-	case changes.Access == nil && len(changes.BucketPages) == 0 && len(changes.Shards) == 0 && next.Settings == current.Settings:
+	case changes.Access == nil && len(changes.BucketPages) == 0 && current.keepsShards(changes) && next.Settings == current.Settings:
 		defer a.saveSignal.Notify()
 	default:
 		if err := a.saveBeforeUse(current, next); err != nil {
@@ -67,6 +68,13 @@ func (a *Agent) install(changes *delta) error {
 		source.NotifyMapChanged()
 	}
 	return nil
+}
+
+// keepsShards reports whether changes leave the shards of s as they are, apart from the order of their nodes.
+func (s *state) keepsShards(changes *delta) bool {
+	return !slices.ContainsFunc(changes.Shards, func(record shardRecord) bool {
+		return int(record.ID) >= len(s.shardRecords) || !isReordering(&s.shardRecords[record.ID], &record)
+	})
 }
 
 // checkOwnRecord returns the error that stops this node under current, or nil.

@@ -38,6 +38,7 @@ type leader struct {
 	mutex sync.Mutex
 	// sessions has the node with ID n at index n-1.
 	sessions []session
+	majority majorityEvidence
 	judge    health.Judge
 	reports  map[clustermap.ShardID]timedReport
 	// counters includes the reports that are not committed yet.
@@ -260,7 +261,7 @@ func (l *leader) planJoin(current *state, request *joinRequest, maxLevel cluster
 	for _, record := range changes.Nodes {
 		l.config.Logger.Info("admitting an empty node", "id", record.ID, "address", record.Address)
 		l.mutex.Lock()
-		*l.getSession(current, record.ID) = l.newSession(current)
+		*l.getSession(current, record.ID), l.majority = l.newSession(current), majorityEvidence{}
 		l.mutex.Unlock()
 	}
 	return changes, nil
@@ -290,26 +291,36 @@ func (l *leader) commitCounters(minBytes int64) error {
 }
 
 func (l *leader) runPublisher() {
-	for !l.isStopped.Load() {
+	for published := l.group.getState(); !l.isStopped.Load(); {
 		l.publishSignal.Wait(context.Background(), sched.Forever)
-		l.publish()
+		current := l.group.getState()
+		if len(current.Shards) != len(published.Shards) {
+			l.publish() // Each node that routes by the ranges from before a split would ask this leader for the map.
+		} else {
+			isRecipient := current.listRecipients(published.Version)
+			l.pushChanges(current, func(id clustermap.NodeID) bool { return isRecipient[id] })
+		}
+		published = current
 	}
 }
 
 // publish sends each node that is up the changes that it lacks, and waits for the answers. A node
 // that misses them gets them in the response to its next heartbeat.
 func (l *leader) publish() {
+	l.pushChanges(l.group.getState(), func(clustermap.NodeID) bool { return true })
+}
+
+func (l *leader) pushChanges(current *state, isRecipient func(clustermap.NodeID) bool) {
 	const pushTimeout = time.Second
 	type push struct {
 		node *clustermap.Node
 		from uint64
 	}
-	current := l.group.getState()
 	var pushes []push
 	l.mutex.Lock()
 	for index := range current.Nodes {
 		node := &current.Nodes[index]
-		if from := l.getSession(current, node.ID).mapVersion; node.State == clustermap.NodeUp && from < current.Version {
+		if from := l.getSession(current, node.ID).mapVersion; node.State == clustermap.NodeUp && from < current.Version && isRecipient(node.ID) {
 			pushes = append(pushes, push{node, from})
 		}
 	}

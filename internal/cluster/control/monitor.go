@@ -61,7 +61,9 @@ func (l *leader) recordHeartbeat(received *heartbeat, mapVersion uint64) {
 	if node == nil || node.Incarnation != received.Incarnation {
 		return
 	}
-	l.mergeCounters(received.NodeCounters)
+	if len(received.Devices) > 0 {
+		l.mergeCounters(received.NodeCounters)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	*l.getSession(current, node.ID) = session{last: received, unresponsiveSince: now, mapVersion: mapVersion}
@@ -70,7 +72,8 @@ func (l *leader) recordHeartbeat(received *heartbeat, mapVersion uint64) {
 			l.reports[report.Shard] = timedReport{GroupReport: report, receivedAt: now}
 		}
 	}
-	if !node.IsDemoted() && planNodeState(*node, received, 0, current.Settings) != *node {
+	if planned := planNodeState(*node, received, 0, current.Settings); !node.IsDemoted() && planned != *node &&
+		(isUrgentChange(node, planned) || !isLargeCluster(current)) {
 		l.monitorSignal.Notify()
 	}
 }
@@ -79,6 +82,7 @@ func (l *leader) runMonitor() {
 	scheduler := l.config.Scheduler
 	countersCommittedAt, observedAt := scheduler.Now(), scheduler.Now()
 	holds := holdCountdown{countedAt: scheduler.Now()}
+	var batcher changeBatcher
 	planNodes := func(current *state) (command, error) {
 		if current.Version == 0 {
 			return l.planFirstMap()
@@ -87,7 +91,12 @@ func (l *leader) runMonitor() {
 		stall := max(0, scheduler.Now()-observedAt-2*monitorInterval)
 		elapsed := scheduler.Now() - observedAt - stall
 		observedAt = scheduler.Now()
-		return command{Delta: l.planNodeStates(current, elapsed, stall, holds.takeElapsed(current.Nodes, observedAt))}, nil
+		changes := l.planNodeStates(current, elapsed, stall, holds.takeElapsed(current.Nodes, observedAt))
+		if !batcher.admitChanges(current, changes, observedAt) {
+			return command{}, nil
+		}
+		l.logNodeChanges(current, changes)
+		return command{Delta: changes}, addPlacement(current, changes, l.getRecentReports())
 	}
 	var separator rackSeparator
 	planRacks := func(current *state) (command, error) {
@@ -154,6 +163,7 @@ func (l *leader) planNodeStates(current *state, elapsed, stall, holdElapsed time
 		observed := l.getSession(current, node.ID)
 		if stall > 0 {
 			observed.last, observed.unresponsiveSince = nil, min(observed.unresponsiveSince+stall, now)
+			l.majority = majorityEvidence{}
 		}
 		planned[index] = planNodeState(node, observed.last, now-observed.unresponsiveSince, current.Settings)
 		if isInMinority && planned[index].State == clustermap.NodeLost && node.State != clustermap.NodeLost {
@@ -171,15 +181,6 @@ func (l *leader) planNodeStates(current *state, elapsed, stall, holdElapsed time
 	for index, record := range current.nodeRecords {
 		node, observed := planned[index], l.getSession(current, record.ID)
 		node.HoldTime = planHoldTime(node, holdElapsed, isNodeLost)
-		if node.State != record.State {
-			l.config.Logger.Info("node state changed", "id", node.ID, "address", node.Address, "from", record.State, "to", node.State)
-		}
-		if node.Demotion != record.Demotion && node.IsDemoted() {
-			l.config.Logger.Warn("demoted a node", "id", node.ID, "address", node.Address, "reason", node.Demotion)
-		}
-		if node.SlowDisk != record.SlowDisk && node.SlowDisk != "" {
-			l.config.Logger.Warn("found a slow capacity disk", "id", node.ID, "address", node.Address, "reason", node.SlowDisk)
-		}
 		history := l.judge.GetHistory(node.ID)
 		isHistoryChanged := isHistoryDue(record, history, current.Settings)
 		record.History = history
@@ -200,6 +201,25 @@ func (l *leader) planNodeStates(current *state, elapsed, stall, holdElapsed time
 	}
 	planRingPositions(current, changes)
 	return changes
+}
+
+func (l *leader) logNodeChanges(current *state, changes *delta) {
+	for index := range changes.Nodes {
+		node := &changes.Nodes[index].Node
+		previous, logger := current.GetNode(node.ID), l.config.Logger.With("id", node.ID, "address", node.Address)
+		if node.State != previous.State {
+			logger.Info("node state changed", "from", previous.State, "to", node.State)
+		}
+		if node.Demotion != previous.Demotion && node.IsDemoted() {
+			logger.Warn("demoted a node", "reason", node.Demotion)
+		}
+		if node.SlowDisk != previous.SlowDisk && node.SlowDisk != "" {
+			logger.Warn("found a slow capacity disk", "reason", node.SlowDisk)
+		}
+		if node.SheddingEvidence != "" && previous.SheddingEvidence == "" {
+			logger.Warn("moving the leaderships of a node", "reason", node.SheddingEvidence)
+		}
+	}
 }
 
 // buildSurvey uses the nodes whose heartbeats arrive. It requires l.mutex.

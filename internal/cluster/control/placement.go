@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"reflect"
 	"slices"
 
 	"stripeseal/internal/base/tile"
@@ -138,6 +139,10 @@ func placeInitialShards(records []nodeRecord, shardCount int) []shardRecord {
 		}
 		shards[id].ID, shards[id].Home, shards[id].Nodes = clustermap.ShardID(id), nodes[start].ID, nodes.findTarget(start, nil)
 	}
+	if control := &shards[clustermap.ControlShard]; len(nodes) >= minLargeNodeCount {
+		control.Home = chooseControlHome(records, control.Home, shards[1].Home)
+		control.Nodes = nodes.findTarget(nodes.listIndexes()[control.Home], nil)
+	}
 	return shards
 }
 
@@ -166,7 +171,7 @@ func balanceHomes(current *state) []clustermap.NodeID {
 		}
 		return least
 	}
-	least := findLeastLoaded()
+	least, isLarge, logShard := findLeastLoaded(), isLargeCluster(current), current.GetChangeLogShard()
 	for least != 0 {
 		// The control group stays: findTarget skips a home that is not usable.
 		source, sourceLoad := 0, homeCounts[least]+1
@@ -174,6 +179,8 @@ func balanceHomes(current *state) []clustermap.NodeID {
 			load := homeCounts[homes[id]]
 			if home := current.GetNode(homes[id]); home.IsDraining || home.State == clustermap.NodeRemoved {
 				load = math.MaxInt
+			} else if isLarge && id == int(logShard) {
+				continue
 			}
 			if load > sourceLoad {
 				source, sourceLoad = id, load
@@ -185,6 +192,9 @@ func balanceHomes(current *state) []clustermap.NodeID {
 		homeCounts[homes[source]]--
 		homeCounts[least]++
 		homes[source], least = least, findLeastLoaded()
+	}
+	if isLarge {
+		homes[clustermap.ControlShard] = chooseControlHome(current.nodeRecords, homes[clustermap.ControlShard], homes[logShard])
 	}
 	return homes
 }
@@ -202,8 +212,8 @@ func planPlacement(current *state, reports map[clustermap.ShardID]GroupReport) *
 			}
 		}
 	}
-	changes := current.newDelta()
-	for id, home := range balanceHomes(current) {
+	homes, placements := balanceHomes(current), make([][]clustermap.NodeID, len(current.shardRecords))
+	for id, home := range homes {
 		record := current.shardRecords[id]
 		placement := record.Nodes
 		if report, isReported := reports[record.ID]; isReported {
@@ -213,12 +223,39 @@ func planPlacement(current *state, reports map[clustermap.ShardID]GroupReport) *
 				placement = record.Nodes // The leader stays until its successor has a replica.
 			}
 		}
-		if home != record.Home || !slices.Equal(placement, record.Nodes) {
-			record.Home, record.Nodes = home, placement
+		placements[id] = placement
+	}
+	balanceLeaders(current, placements, reports)
+	changes := current.newDelta()
+	for id, record := range current.shardRecords {
+		if homes[id] != record.Home || !slices.Equal(placements[id], record.Nodes) {
+			record.Home, record.Nodes = homes[id], placements[id]
 			changes.setShard(record)
 		}
 	}
 	return changes
+}
+
+// addPlacement adds to changes the placement that follows from them. With a version of its own, a leadership could move twice.
+func addPlacement(current *state, changes *delta, reports map[clustermap.ShardID]GroupReport) error {
+	next, err := current.apply(changes)
+	if err != nil {
+		return err
+	}
+	// A new ring order waits for the rackSeparator, so only leaders change here.
+	for _, record := range planPlacement(next, reports).Shards {
+		if isReordering(&current.shardRecords[record.ID], &record) {
+			changes.setShard(record)
+		}
+	}
+	return nil
+}
+
+// isReordering reports whether next differs from previous only in the order of its nodes.
+func isReordering(previous, next *shardRecord) bool {
+	reordered := *previous
+	reordered.Nodes, reordered.Version = next.Nodes, next.Version
+	return reflect.DeepEqual(&reordered, next) && clustermap.CountCommonNodes(previous.Nodes, next.Nodes) == len(previous.Nodes)
 }
 
 // CountPlannedVoters returns the most voters that a group can get on the nodes ids, by the moves and

@@ -55,6 +55,9 @@ type tracker struct {
 	// demotion is never clustermap.FaultSlow, which slowNode decides.
 	demotion           clustermap.Demotion
 	slowNode, slowDisk slowVerdict
+	// lateTime grows while the node's probes are late, and decays otherwise. sheddingEvidence lasts until it is 0.
+	lateTime         time.Duration
+	sheddingEvidence string
 	// busyTimeLeft is for how much longer the node's load explains its latency.
 	busyTimeLeft time.Duration
 	// isFaulty means that the node was unresponsive, unreachable or failing probes in the last round.
@@ -108,6 +111,9 @@ func (j *Judge) PlanNodes(planned []clustermap.Node, round Round) {
 // restoreTracker returns the state that the previous control leader has left in the map.
 func restoreTracker(node clustermap.Node, history History) tracker {
 	restored := tracker{History: history, incarnation: node.Incarnation, slowDisk: slowVerdict{evidence: node.SlowDisk}}
+	if restored.sheddingEvidence = node.SheddingEvidence; node.SheddingEvidence != "" {
+		restored.lateTime = lastingTime
+	}
 	if node.IsSlow() {
 		restored.slowNode.evidence, node.Demotion = node.Demotion.Evidence, clustermap.Demotion{}
 	}

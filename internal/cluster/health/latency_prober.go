@@ -18,16 +18,23 @@ const (
 	rateIdle probeRate = iota
 	// rateActive applies while a node serves requests.
 	rateActive
-	// rateSuspicious applies after a probe that took far longer than those of the other peers.
+	// rateSuspicious applies after a probe that took far longer than those of the other peers. In a probe, it means that
+	// the sender suspects its own link.
 	rateSuspicious
 	probeRateCount
 )
 
-var roundIntervals = [probeRateCount]time.Duration{rateActive: 500 * time.Millisecond, rateSuspicious: 100 * time.Millisecond}
+var roundIntervals = [probeRateCount]time.Duration{rateActive: time.Second, rateSuspicious: 100 * time.Millisecond}
 
 const (
-	// suspicionTime is enough for a whole lateWindow at rateSuspicious.
-	suspicionTime = 7 * time.Second
+	// suspicionTime is how long rateSuspicious outlasts its reason.
+	suspicionTime = 1500 * time.Millisecond
+	// A node saves up to maxFastRoundCount rounds at rateSuspicious, one in each fastRoundCost. It keeps half of them for
+	// a node that suspects its own link. So the noise of a whole cluster adds few probes.
+	maxFastRoundCount = 4 * windowRoundCount
+	fastRoundCost     = 4 * time.Second
+	// recentTime is that of Observation.IsTimely.
+	recentTime = 4 * time.Second
 	// suspicionFactor times the median latency of all peers starts rateSuspicious.
 	suspicionFactor = 8
 	// rateLifetime is how long activity, or the rate in a peer's probe, counts.
@@ -54,11 +61,15 @@ type latencyProber struct {
 	// links includes the peers that are down, so that their results outlast a short outage.
 	links   []*latencyLink
 	linkMap *clustermap.Map
-	// The node has a reason of its own for each rate until ownRateEnds. It follows its peers until peerRateEnds, so
-	// that all observers of a node probe it equally often.
-	ownRateEnds, peerRateEnds rateEnds
-	round                     int
-	roundStartedAt            time.Duration
+	// The node is active until activeUntil. It follows its peers until peerRateEnds, so that all observers of a node probe it.
+	activeUntil  time.Duration
+	peerRateEnds rateEnds
+	// fastRoundsRepaidAt is when the node will have saved maxFastRoundCount rounds again.
+	fastRoundsRepaidAt time.Duration
+	// rate is that of the last round.
+	rate           probeRate
+	round          int
+	roundStartedAt time.Duration
 	// pauses has the delays of the timer that starts the rounds.
 	pauses lateWindow
 }
@@ -69,7 +80,9 @@ type latencyLink struct {
 	window           lateWindow
 	latency          time.Duration
 	nextLargeProbeAt time.Duration
-	isProbing        bool
+	// These follow the last probe that was late, and the last one that took far longer than those of the other peers.
+	lateUntil, suspectUntil time.Duration
+	isProbing               bool
 	// isInOutage means that the last probe was late and failed.
 	isInOutage bool
 }
@@ -88,7 +101,7 @@ func startLatencyProber(config Config, reportOutage func(peer target, err error)
 	p := &latencyProber{config: config, rateRaised: config.Scheduler.NewSignal(), reportOutage: reportOutage}
 	config.Server.HandleInline(rpc.MethodProbeLatency, func(request rpc.Request, responder rpc.Responder) rpc.Starter {
 		if len(request.Body) > 0 {
-			p.raiseRate(&p.peerRateEnds, min(probeRate(request.Body[0]), rateSuspicious))
+			p.followRate(probeRate(request.Body[0]))
 		}
 		responder.QueueResponse([][]byte{largeProbePadding[:min(len(request.Body), largeProbeSize)]})
 		responder.Flush()
@@ -98,22 +111,51 @@ func startLatencyProber(config Config, reportOutage func(peer target, err error)
 	return p
 }
 
-func (p *latencyProber) raiseRate(ends *rateEnds, rate probeRate) {
+func (p *latencyProber) followRate(rate probeRate) {
+	p.updateRate(func(now time.Duration) {
+		p.peerRateEnds[min(rate, rateActive)] = now + rateLifetime
+		if rate >= rateSuspicious {
+			p.peerRateEnds[rateSuspicious] = now + suspicionTime
+		}
+	})
+}
+
+// updateRate calls update with p.mutex, and starts a round if the rate has risen.
+func (p *latencyProber) updateRate(update func(now time.Duration)) {
 	now := p.config.Scheduler.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if rate > p.getRate(now) {
+	if update(now); p.getRate(now) > p.rate {
 		p.rateRaised.Notify()
 	}
-	ends[rate] = now + rateLifetime
 }
 
 // getRate requires p.mutex. Late probes alone must not keep the probes of an idle cluster going.
 func (p *latencyProber) getRate(now time.Duration) probeRate {
-	if now >= p.ownRateEnds[rateActive] && p.peerRateEnds.getRate(now) == rateIdle {
+	peerRate := p.peerRateEnds.getRate(now)
+	if now >= p.activeUntil && peerRate == rateIdle {
 		return rateIdle
 	}
-	return max(p.ownRateEnds.getRate(now), p.peerRateEnds.getRate(now))
+	// A reserve makes the fast rounds consecutive, instead of one after each fastRoundCost.
+	savedCount := maxFastRoundCount - int(max(p.fastRoundsRepaidAt-now, 0)/fastRoundCost)
+	if p.rate != rateSuspicious {
+		savedCount -= windowRoundCount / 2
+	}
+	suspectCount := p.countSuspectLinks(now)
+	if (peerRate == rateSuspicious || suspectCount >= minAccuserCount) && savedCount > 0 || suspectCount > 0 && savedCount > maxFastRoundCount/2 {
+		return rateSuspicious
+	}
+	return rateActive
+}
+
+// countSuspectLinks requires p.mutex. A late probe does not tell which end is slow, but two links have only this node in common.
+func (p *latencyProber) countSuspectLinks(now time.Duration) (count int) {
+	for _, peer := range p.links {
+		if now < peer.suspectUntil {
+			count++
+		}
+	}
+	return count
 }
 
 func (p *latencyProber) run() {
@@ -138,8 +180,11 @@ func (p *latencyProber) startRound(dueAt time.Duration) (probes []func(), rate p
 	now := p.config.Scheduler.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if rate = p.getRate(now); rate == rateIdle {
+	rate = p.getRate(now)
+	if p.rate = rate; rate == rateIdle {
 		return nil, rate
+	} else if rate == rateSuspicious {
+		p.fastRoundsRepaidAt = max(p.fastRoundsRepaidAt, now) + fastRoundCost
 	}
 	if now-p.roundStartedAt > maxWindowAge {
 		p.links, p.linkMap, p.pauses = nil, nil, lateWindow{}
@@ -148,8 +193,10 @@ func (p *latencyProber) startRound(dueAt time.Duration) (probes []func(), rate p
 	p.round, p.roundStartedAt = p.round+1, now
 	p.pauses.setLatency(p.round, now-min(dueAt, now))
 	header := []byte{byte(rateIdle)}
-	if now < p.ownRateEnds[rateActive] {
-		header[0] = byte(p.ownRateEnds.getRate(now))
+	if now < p.activeUntil {
+		if header[0] = byte(rateActive); p.countSuspectLinks(now) >= minAccuserCount {
+			header[0] = byte(rateSuspicious)
+		}
 	}
 	for _, peer := range p.links {
 		peer.window.setLatency(p.round, 0)
@@ -203,12 +250,14 @@ func (p *latencyProber) recordResult(peer *latencyLink, sentAt time.Duration, er
 	case !wasInOutage:
 		peer.window.setLatency(p.round, peer.latency)
 	}
+	if isLate {
+		peer.lateUntil = now + recentTime
+	}
 	if isLate && !p.linkMap.IsDemoted(peer.id) && !p.linkMap.IsDemoted(p.config.NodeID) &&
 		peer.latency >= suspicionFactor*p.getMedianLatency() {
-		if p.getRate(now) < rateSuspicious {
+		if peer.suspectUntil = now + suspicionTime; p.getRate(now) > p.rate {
 			p.rateRaised.Notify()
 		}
-		p.ownRateEnds[rateSuspicious] = now + suspicionTime
 	}
 	return peer.isInOutage && !wasInOutage
 }
@@ -235,13 +284,16 @@ func (p *latencyProber) addLateCounts(observations []Observation) {
 	}
 	for _, peer := range p.links {
 		if index := slices.IndexFunc(observations, func(o Observation) bool { return o.Node == peer.id }); index >= 0 {
-			observations[index].LateCounts = peer.window.countLate()
+			counts := peer.window.countLate()
+			observations[index].LateCounts, observations[index].IsTimely = counts, counts[minFaultLevel] > 0 && now >= peer.lateUntil
 		}
 	}
 }
 
 // NoteActivity makes the node and its peers measure latencies for rateLifetime. It does not block.
-func (p *latencyProber) NoteActivity() { p.raiseRate(&p.ownRateEnds, rateActive) }
+func (p *latencyProber) NoteActivity() {
+	p.updateRate(func(now time.Duration) { p.activeUntil = now + rateLifetime })
+}
 
 // IsMeasuringLatency reports whether the node or one of its peers is active. It does not block.
 func (p *latencyProber) IsMeasuringLatency() bool {

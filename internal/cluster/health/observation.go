@@ -43,6 +43,8 @@ type Observation struct {
 	Error string `json:"error,omitempty"`
 	// LateCounts covers the last 64 rounds of latency probes.
 	LateCounts LateCounts `json:"late_counts,omitzero"`
+	// IsTimely means that LateCounts has a probe of minFaultLevel, but none from the last recentTime.
+	IsTimely bool `json:"is_timely,omitempty"`
 }
 
 func (o Observation) isFailing() bool { return o.Failures&failingMask == failingMask }

@@ -159,6 +159,17 @@ func (s Survey) describeLateProbes(id clustermap.NodeID, limits evidenceLimits) 
 	return ""
 }
 
+// isStillLate reports whether two observers of the node with id have had a late probe of it within recentTime.
+func (s Survey) isStillLate(id clustermap.NodeID) bool {
+	accuserCount := 0
+	for _, received := range s.reports[id-1] {
+		if received.LateCounts[minFaultLevel] > 0 && !received.IsTimely {
+			accuserCount++
+		}
+	}
+	return accuserCount >= minAccuserCount
+}
+
 // getMeanComparison leaves out the quarter of the observers with the worst references, which may be slow themselves.
 func (s Survey) getMeanComparison(reports []report, level int) (mean lateComparison, observerCount int) {
 	comparisons := make([]lateComparison, 0, peerCount)

@@ -98,6 +98,9 @@ type Host struct {
 	declineLeadershipTick atomic.Int64
 	// slowSSDTick is the tick until which all leaders on this node count the SSD as slow.
 	slowSSDTick atomic.Int64
+	// stalledSSDTick is the tick until which they cannot serve with it.
+	stalledSSDTick atomic.Int64
+	optional       optionalTransfers
 	// unrecordedIdentity belongs to the ticker. It is the journal's identity until its record is started, or empty.
 	unrecordedIdentity string
 	// indexCurrentTick belongs to the ticker. It is the last tick without an index backlog.

@@ -258,10 +258,14 @@ type heartbeat struct {
 	hearsRecipient bool
 	// declinesLeadership is set while the sender's SSD is slow or its replicas are catching up.
 	declinesLeadership bool
+	// declinesOptionalTransfers needs clustermap.Level4, because it shares the byte of declinesLeadership.
+	declinesOptionalTransfers bool
 	// recipientPosition is the sender's record of the recipient. checkedPosition is the recipient's record
 	// of the sender that the sender has last found in its history.
 	recipientPosition, checkedPosition journalPosition
 }
+
+const declinesOptionalFlag = 2
 
 // batch is what one node sends to another: the version, the fields below in order, and then the
 // payloads of all messages, concatenated.
@@ -284,6 +288,9 @@ func (b *batch) encode() []byte {
 	if h := &b.heartbeat; b.hasHeartbeat {
 		buffer = wire.AppendBool(wire.AppendBytes(buffer, h.address), h.isRequest)
 		buffer = wire.AppendBool(wire.AppendBool(buffer, h.hearsRecipient), h.declinesLeadership)
+		if h.declinesOptionalTransfers {
+			buffer[len(buffer)-1] |= declinesOptionalFlag
+		}
 		buffer = h.checkedPosition.appendTo(h.recipientPosition.appendTo(buffer))
 	}
 	return wire.AppendBytes(buffer, b.messages)
@@ -296,10 +303,11 @@ func readBatch(reader *wire.Reader) batch {
 		skippedTickCount: int64(reader.Int(idleTickCount)), hasHeartbeat: reader.Bool(),
 	}
 	if result.hasHeartbeat {
-		result.heartbeat = heartbeat{
-			address: reader.Text(), isRequest: reader.Bool(), hearsRecipient: reader.Bool(), declinesLeadership: reader.Bool(),
-			recipientPosition: readPosition(reader), checkedPosition: readPosition(reader),
-		}
+		h := &result.heartbeat
+		h.address, h.isRequest, h.hearsRecipient = reader.Text(), reader.Bool(), reader.Bool()
+		flags := reader.Byte()
+		h.declinesLeadership, h.declinesOptionalTransfers = flags&^declinesOptionalFlag != 0, flags&declinesOptionalFlag != 0
+		h.recipientPosition, h.checkedPosition = readPosition(reader), readPosition(reader)
 	}
 	result.messages = reader.Bytes()
 	return result

@@ -36,12 +36,13 @@ type peer struct {
 	// isLive means that batches arrive in both directions.
 	isLive atomic.Bool
 	// livenessTick is when isLive last changed.
-	livenessTick       atomic.Int64
-	incarnation        atomic.Uint64
-	bootID             atomic.Uint64
-	space              atomic.Uint64
-	isSendFailing      atomic.Bool
-	declinesLeadership atomic.Bool
+	livenessTick              atomic.Int64
+	incarnation               atomic.Uint64
+	bootID                    atomic.Uint64
+	space                     atomic.Uint64
+	isSendFailing             atomic.Bool
+	declinesLeadership        atomic.Bool
+	declinesOptionalTransfers atomic.Bool
 	// isDemoted is clustermap.Node.IsDemoted. No request waits for such a peer while others can replace it.
 	isDemoted atomic.Bool
 	// batchTick is when the last batch arrived. lastReceiveTick adds the ticks that the peer then skipped.
@@ -200,6 +201,7 @@ func (p *peer) acceptBatch(received *batch) bool {
 	p.space.Store(uint64(received.space))
 	if peerHeartbeat := &received.heartbeat; received.hasHeartbeat {
 		p.isReceivingFromThisNode = peerHeartbeat.hearsRecipient && peerHeartbeat.recipientPosition.bootID == p.host.boots.getCurrent().bootID
+		p.declinesOptionalTransfers.Store(peerHeartbeat.declinesOptionalTransfers)
 		// A demoted peer may be unable to receive the map that says so.
 		declines := peerHeartbeat.declinesLeadership || p.isDemoted.Load()
 		p.declinesLeadership.Store(declines || received.space.isSSDNearlyFull() && !p.host.getSpace().isSSDNearlyFull())
@@ -317,6 +319,7 @@ func (p *peer) sendBatch() {
 		sent.heartbeat = heartbeat{
 			address: h.self.getAddress(), isRequest: tick-p.neededTick.Load() < heartbeatLingerTicks, hearsRecipient: p.hasReceived(),
 			declinesLeadership: tick < h.declineLeadershipTick.Load() || h.mustHandOver(), checkedPosition: p.checkedPosition,
+			declinesOptionalTransfers: h.declinesOptionalTransfers(tick),
 		}
 		if len(p.positions) > 0 {
 			sent.heartbeat.recipientPosition = p.positions[len(p.positions)-1]

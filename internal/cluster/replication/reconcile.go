@@ -23,6 +23,8 @@ const (
 	minSlowSyncLag = 30 * time.Millisecond
 	slowSyncTicks  = 5
 	slowDiskTicks  = 300
+	// minStalledSyncLag frees that handover from the budget for optional transfers.
+	minStalledSyncLag = time.Second
 )
 
 // transferState is a handover of leadership. The target first gets entries without delay. Then
@@ -174,8 +176,14 @@ func (r *replica) reconcileGroup(current *clustermap.Map, tick int64) {
 			plan.caughtUp |= 1 << f.memberIndex
 		}
 	}
-	if l.transfer.slowSyncCount >= slowSyncTicks || r.host.mustHandOver() {
-		r.startTransfer(rankLeaders(plan.placement, r.key.shard), tick)
+	switch {
+	case r.host.mustHandOver():
+		r.startHandover(current, plan.placement, tick)
+	case l.transfer.slowSyncCount < slowSyncTicks:
+	case tick < r.host.stalledSSDTick.Load():
+		r.startTransfer(r.host.listOptionalTargets(clustermap.RankLeaders(plan.placement, r.key.shard)), tick)
+	default:
+		r.startOptionalTransfer(clustermap.RankLeaders(plan.placement, r.key.shard), tick)
 	}
 	if l.transfer.target != nil || r.applied.index < l.pendingConfigIndex {
 		return
@@ -189,30 +197,8 @@ func (r *replica) reconcileGroup(current *clustermap.Map, tick int64) {
 	case change != nil:
 		r.proposeChange(change)
 	case plan.placement[0] != r.host.config.NodeID:
-		r.startTransfer(r.listBetterLeaders(plan.placement), tick)
+		r.moveToBetterLeader(current, plan.placement, tick)
 	}
-}
-
-// rankLeaders returns placement with all nodes but the first in an order that depends on shard. The
-// shards of a failed node have consecutive IDs, so they spread over its peers.
-func rankLeaders(placement []clustermap.NodeID, shard clustermap.ShardID) []clustermap.NodeID {
-	others := placement[1:]
-	first := int(shard) % len(others)
-	ranked := slices.Concat(placement[:1], others[first:], others[:first])
-	if int(shard)/len(others)%2 == 1 {
-		slices.Reverse(ranked[1:])
-	}
-	return ranked
-}
-
-// listBetterLeaders returns the preferred leader or, while it cannot lead, the nodes that rank before
-// this one. Elections favor its successor, which has the longest log but would lead all its shards.
-func (r *replica) listBetterLeaders(placement []clustermap.NodeID) []clustermap.NodeID {
-	if preferred := r.host.getPeer(placement[0]); preferred.isLive.Load() && !preferred.declinesLeadership.Load() {
-		return placement[:1]
-	}
-	ranked := rankLeaders(placement, r.key.shard)
-	return ranked[:max(slices.Index(ranked, r.host.config.NodeID), 0)]
 }
 
 func (r *replica) proposeChange(change *raftpb.ConfChangeV2) {
@@ -229,8 +215,7 @@ func (r *replica) measureSyncLag(tick int64) {
 	if r.getSyncLag() <= max(minSlowSyncLag, 3*r.getHedgeDelay()) {
 		t.slowSyncCount = max(0, t.slowSyncCount-1)
 	} else if t.slowSyncCount = min(t.slowSyncCount+1, 2*slowSyncTicks); t.slowSyncCount >= slowSyncTicks {
-		raiseTo(&r.host.declineLeadershipTick, tick+slowDiskTicks)
-		raiseTo(&r.host.slowSSDTick, tick+slowSyncTicks)
+		r.host.noteSlowSSD(tick, r.getSyncLag() >= minStalledSyncLag)
 	}
 	// The node's other groups share the SSD, and need not each stall a request to find that out.
 	if tick < r.host.slowSSDTick.Load() {

@@ -10,8 +10,7 @@ func (h *Host) detectStalledReads(tick int64) {
 		h.noteActivity()
 	}
 	if stalledCount >= slowSyncTicks {
-		raiseTo(&h.declineLeadershipTick, tick+slowDiskTicks)
-		raiseTo(&h.slowSSDTick, tick+slowSyncTicks)
+		h.noteSlowSSD(tick, true)
 	}
 }
 

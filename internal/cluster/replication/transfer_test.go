@@ -3,6 +3,8 @@ package replication
 import (
 	"testing"
 	"time"
+
+	"stripeseal/internal/cluster/clustermap"
 )
 
 // The best successor of a paused leader answers the winner of the election last.
@@ -10,7 +12,7 @@ func TestWinnerOfAnElectionHandsOverOnlyOnce(t *testing.T) {
 	for seed := range uint64(8) {
 		runCluster(t, seed, clusterOptions{nodeCount: 5, groupCount: 2}, func(c *testCluster) {
 			c.sleepFor(3 * time.Second)
-			ranked := rankLeaders(c.currentMap.GetShard(1).Nodes, 1)
+			ranked := clustermap.RankLeaders(c.currentMap.GetShard(1).Nodes, 1)
 			preferred, successor := c.nodes[ranked[0]-1], c.nodes[ranked[1]-1]
 			c.commitPuts(1, 1, 100)
 			termBefore := c.histories[1].leadingTerm

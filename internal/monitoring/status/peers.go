@@ -46,6 +46,8 @@ func (s *Status) addDemotionWarnings() {
 	describeDemotion := func(node *Node) string { return "is " + node.Demotion.String() }
 	s.addNodeWarnings("unreachable or flapping", func(node *Node) bool { return node.IsDemoted() && node.isLost() }, describeDemotion)
 	s.addNodeWarnings("slow", (*Node).IsSlow, describeDemotion)
+	s.addNodeWarnings("shedding leaderships", func(node *Node) bool { return node.SheddingEvidence != "" },
+		func(node *Node) string { return "is shedding leaderships: " + node.SheddingEvidence })
 	s.addNodeWarnings("with a slow capacity disk", (*Node).hasSlowDisk, func(node *Node) string { return "has a slow capacity disk: " + node.SlowDisk })
 }
 
