@@ -11,7 +11,7 @@ import (
 // The peer answers only later calls, each after roundTripTime. It returns when and how the first call has ended.
 func runBusyConnection(timeout, roundTripTime time.Duration) (time.Duration, error) {
 	outcome := make(chan error, 1)
-	c := &outgoingConnection{cancelDial: func() {}, excludesTransfers: true}
+	c := &outgoingConnection{writer: new(frameWriter), cancelDial: func() {}, excludesTransfers: true}
 	c.calls = map[uint32]*pendingCall{1: {timeout: timeout, handler: func(_ []byte, err error) { outcome <- err }}}
 	c.isReceiving.Store(true)
 	now := time.Duration(0)

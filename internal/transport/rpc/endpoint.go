@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -58,7 +60,9 @@ type Config struct {
 // Endpoint is the Server and Transport over TCP.
 type Endpoint struct {
 	dispatcher
-	config   Config
+	config Config
+	// id is random and not 0. It identifies the process to the peers that share a connection with it.
+	id       uint64
 	listener net.Listener
 	sweeper  sweeper
 	loopback loopback
@@ -68,6 +72,8 @@ type Endpoint struct {
 	outgoing map[connectionKey]*outgoingConnection
 	// incoming has the node secret that each dialer has proven, or "" for a client.
 	incoming map[net.Conn]string
+	// shareable has the latest accepted connection of each peer with a lower id.
+	shareable map[uint64]*outgoingConnection
 	// nodeSecrets is the secret for dialing, and the one that is also accepted.
 	nodeSecrets [2]string
 	isClosed    bool
@@ -92,6 +98,7 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	endpoint := &Endpoint{config: config, outgoing: map[connectionKey]*outgoingConnection{}, incoming: map[net.Conn]string{}}
+	endpoint.id, endpoint.shareable = max(rand.Uint64(), 1), map[uint64]*outgoingConnection{}
 	endpoint.SetNodeSecrets(config.NodeSecret, config.AcceptedNodeSecret)
 	endpoint.loopback.dispatcher = &endpoint.dispatcher
 	endpoint.Handle(MethodPing, func(Request) ([][]byte, error) { return nil, nil })
@@ -203,7 +210,7 @@ func (e *Endpoint) startCall(group *CallGroup, address string, method Method, ca
 	case method&NewConnection != 0:
 		err = e.startOnNewConnection(address, call, header, body)
 	default:
-		err = e.useConnection(address, method, func(connection *outgoingConnection) error {
+		err = e.useConnection(address, header, func(connection *outgoingConnection) error {
 			return connection.sendRequest(group, call, header, body)
 		})
 	}
@@ -234,9 +241,9 @@ func newRequestHeader(method Method, body [][]byte) (frameHeader, error) {
 }
 
 // useConnection calls use again for as long as it returns errConnectionClosed.
-func (e *Endpoint) useConnection(address string, method Method, use func(*outgoingConnection) error) error {
+func (e *Endpoint) useConnection(address string, header frameHeader, use func(*outgoingConnection) error) error {
 	for {
-		connection, err := e.selectConnection(address, method)
+		connection, err := e.selectConnection(address, header)
 		if err != nil {
 			return err
 		}
@@ -256,6 +263,9 @@ func (e *Endpoint) Send(address string, method Method, body ...[]byte) bool {
 		return e.loopback.send(method, body)
 	}
 	connection, err := e.getConnection(connectionKey{address, method&Bulk != 0, 0})
+	if err == nil && method&Bulk == 0 {
+		e.prepareSharing(connection)
+	}
 	return err == nil && connection.send(frameHeader{size: size, kind: frameMessage, method: method}, body)
 }
 
@@ -264,12 +274,16 @@ func (e *Endpoint) isOwnAddress(address string) bool {
 }
 
 // selectConnection returns the connection for a call. If all have a backlog, it has the least.
-func (e *Endpoint) selectConnection(address string, method Method) (*outgoingConnection, error) {
+func (e *Endpoint) selectConnection(address string, header frameHeader) (*outgoingConnection, error) {
+	method := header.method
 	selected, err := e.getConnection(connectionKey{address, method&Bulk != 0, 0})
 	if err != nil || method&Public == 0 {
 		return selected, err
 	}
 	leastBacklog := selected.estimateResponseBacklog()
+	if method == MethodRead && header.size > maxSharedReadSize && selected.peerID.Load() != 0 {
+		leastBacklog = math.MaxInt64
+	}
 	for index := 1; index < maxParallelConnections && leastBacklog >= maxResponseBacklog; index++ {
 		if further, err := e.getConnection(connectionKey{address, method&Bulk != 0, index}); err == nil {
 			if backlog := further.estimateResponseBacklog(); backlog < leastBacklog {
@@ -286,8 +300,8 @@ func (e *Endpoint) getConnection(key connectionKey) (*outgoingConnection, error)
 	known := e.outgoing[key]
 	e.mutex.RUnlock()
 	if known != nil {
-		if !known.isClosed.Load() {
-			return known, nil
+		if open := known.getOpenConnection(); open != nil {
+			return open, nil
 		}
 		if err := known.getRecentDialError(); err != nil {
 			return nil, err

@@ -9,7 +9,7 @@ import (
 //
 //	body size (4), kind (2), method (2), call ID (4)
 //
-// The dialer sends requests, messages and pings. The acceptor sends the other kinds.
+// The dialer sends requests, messages and pings. The acceptor sends the other kinds. On a shared connection, both send all.
 const frameHeaderSize = 12
 
 type frameKind uint16

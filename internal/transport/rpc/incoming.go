@@ -17,11 +17,11 @@ const (
 	responseBytesHardLimit = 1 << 30
 )
 
-// incomingConnection is the acceptor's side.
+// incomingConnection is the side that receives requests and messages.
 type incomingConnection struct {
 	endpoint *Endpoint
 	socket   *socket
-	writer   frameWriter
+	writer   *frameWriter
 	// accessKey is empty if the peer is a node.
 	accessKey string
 	secret    string
@@ -101,9 +101,13 @@ func (e *Endpoint) lookupSecret(accessKey string) string {
 
 // serve returns when the connection has failed.
 func (c *incomingConnection) serve() {
-	c.writer.onError, c.writer.workers, c.writer.traffic = c.close, &c.endpoint.workers, &c.endpoint.traffic
+	c.writer = c.endpoint.newWriter(c.close)
 	c.writer.start(c.socket)
-	c.close(c.socket.readFrames(&frameParser{receiver: c}))
+	(&duplexReceiver{endpoint: c.endpoint, incoming: c}).readFrames(c.socket)
+}
+
+// releaseReader follows the last read.
+func (c *incomingConnection) releaseReader() {
 	c.replaceStarter(nil)
 	if c.admitted.handler != nil {
 		c.admitted.release()

@@ -45,7 +45,7 @@ func TestGroupedCallsShareOneStart(t *testing.T) {
 			t.Fatalf("a single call was started as one of %q, and its error is %v", response, err)
 		}
 	}
-	connection, err := caller.selectConnection(server.GetAddress(), methodCustom)
+	connection, err := caller.selectConnection(server.GetAddress(), frameHeader{method: methodCustom})
 	if err != nil {
 		t.Fatal(err)
 	}

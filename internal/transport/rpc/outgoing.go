@@ -28,12 +28,12 @@ var (
 	errConnectionIdle   = errors.New("connection is idle")
 )
 
-// outgoingConnection is the dialer's side. It accepts frames while it is still connecting.
+// outgoingConnection is the side that sends requests and messages. It accepts frames while it is still connecting.
 type outgoingConnection struct {
 	endpoint *Endpoint
 	// secret is the one that both sides prove.
 	secret     string
-	writer     frameWriter
+	writer     *frameWriter
 	cancelDial context.CancelFunc
 	isClosed   atomic.Bool
 	// lastReceivedAt is when bytes last arrived, or when dialing started.
@@ -44,6 +44,14 @@ type outgoingConnection struct {
 	excludesTransfers bool
 	// meanResponseSize is a moving average, which only the reader changes.
 	meanResponseSize atomic.Int64
+
+	// isAccepted means that the peer has dialed the socket. See sharing.go for it and the next three fields.
+	isAccepted bool
+	hasSentID  atomic.Bool
+	// peerID is 0 until the peer has sent its ID.
+	peerID atomic.Uint64
+	// replacement is nil, or the accepted connection that carries all further frames.
+	replacement atomic.Pointer[outgoingConnection]
 
 	mutex sync.Mutex
 	// socket is nil until the handshake is complete.
@@ -68,18 +76,18 @@ func openConnection(endpoint *Endpoint, address, secret string) *outgoingConnect
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &outgoingConnection{endpoint: endpoint, secret: secret, cancelDial: cancel, calls: map[uint32]*pendingCall{}}
 	c.excludesTransfers = endpoint.config.AccessKey != ""
-	c.writer.onError, c.writer.workers, c.writer.traffic = c.close, &endpoint.workers, &endpoint.traffic
+	c.writer = endpoint.newWriter(c.close)
 	endpoint.traffic.dialCount.Add(1)
 	c.recordRead(false)
 	go func() {
 		socket, err := c.dial(ctx, address)
-		if err == nil {
-			if c.setSocket(socket) {
-				err = socket.readFrames(&frameParser{receiver: c})
-			}
+		if err != nil {
+			c.close(err)
+		} else if c.setSocket(socket) {
+			(&duplexReceiver{endpoint: endpoint, outgoing: c}).readFrames(socket)
+		} else {
 			socket.close()
 		}
-		c.close(err)
 	}()
 	return c
 }
@@ -154,10 +162,11 @@ func (c *outgoingConnection) setSocket(socket *socket) bool {
 	return true
 }
 
+// closeIfIdle spares a connection that either node may be using as a shared one.
 func (c *outgoingConnection) closeIfIdle() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.calls) == 0 && getMonotonicTime()-c.usedAt >= idleTimeout {
+	if len(c.calls) == 0 && !c.hasSentID.Load() && getMonotonicTime()-c.usedAt >= idleTimeout {
 		c.closeLocked(errConnectionIdle)
 	} else if !c.isClosed.Load() {
 		c.idleTimer.Reset(idleTimeout)
@@ -183,12 +192,15 @@ func (c *outgoingConnection) closeLocked(cause error) {
 			err = fmt.Errorf("%w: %w", ErrNotSent, cause)
 		}
 		c.dialError, c.closedAt = err, getMonotonicTime()
-	} else {
+	} else if c.idleTimer != nil {
 		c.idleTimer.Stop()
 	}
 	socket, calls := c.socket, c.calls
 	c.calls = nil
 	go func() {
+		if replacement := c.replacement.Load(); replacement != nil {
+			replacement.close(cause)
+		}
 		// Once the socket is closed, no write reads the bodies of the calls.
 		if socket != nil {
 			if errors.Is(cause, errConnectionReset) || errors.Is(cause, errPeerUnresponsive) {

@@ -55,7 +55,7 @@ func (c *outgoingConnection) sendRequest(group *CallGroup, call *pendingCall, he
 	switch {
 	case err != nil:
 	case group != nil:
-		group.queueFrame(&c.writer, header, body, callCount)
+		group.queueFrame(c.writer, header, body, callCount)
 	default:
 		c.writer.writeFrame(header, body, callCount)
 	}

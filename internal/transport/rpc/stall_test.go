@@ -31,7 +31,7 @@ func sweepWithoutTasks(t *testing.T, prepare func(c *outgoingConnection, peer ne
 	if c.socket, err = newSocket(local.(*net.TCPConn), nil); err != nil {
 		t.Fatal(err)
 	}
-	c.writer.traffic = new(trafficCounters)
+	c.writer = new(Endpoint).newWriter(c.close)
 	prepare(c, peer)
 	time.Sleep(50 * time.Millisecond) // for the delivery
 	for now := time.Duration(0); now < 2*SilenceTimeout; now += sweepInterval {

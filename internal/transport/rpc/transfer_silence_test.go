@@ -7,7 +7,7 @@ import (
 
 func TestSilenceTimeoutGrowsWithALongTransfer(t *testing.T) {
 	for progressTime, expected := range map[time.Duration]time.Duration{0: SilenceTimeout, 3 * time.Second: 3 * time.Second, time.Minute: 5 * time.Second} {
-		c := &outgoingConnection{cancelDial: func() {}, excludesTransfers: true}
+		c := &outgoingConnection{writer: new(frameWriter), cancelDial: func() {}, excludesTransfers: true}
 		c.calls = map[uint32]*pendingCall{1: {timeout: time.Hour, handler: func([]byte, error) {}}}
 		c.isReceiving.Store(true)
 		now := time.Duration(0)

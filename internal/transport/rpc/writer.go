@@ -75,6 +75,10 @@ type frameWriter struct {
 	isClosed  bool
 }
 
+func (e *Endpoint) newWriter(onError func(error)) *frameWriter {
+	return &frameWriter{onError: onError, workers: &e.workers, traffic: &e.traffic}
+}
+
 // start begins to write, including the frames that were queued during the handshake.
 func (w *frameWriter) start(socket *socket) {
 	w.mutex.Lock()
