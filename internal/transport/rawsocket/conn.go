@@ -31,6 +31,7 @@ type Conn struct {
 	read, write transfer
 	// tryWrite is attemptWrite for Control.
 	tryWrite func(descriptor uintptr)
+	acks     ACKDelayer
 }
 
 // transfer holds the arguments and results of a call, so that its closure is allocated only once.
@@ -100,6 +101,7 @@ func (c *Conn) attemptRead(descriptor uintptr) bool {
 }
 
 func (c *Conn) attemptWrite(descriptor uintptr) bool {
+	c.acks.PrepareWrite(descriptor)
 	for t := &c.write; t.size < len(t.buffer) && t.err == nil; {
 		if !t.recordAttempt(Send(descriptor, t.buffer[t.size:])) {
 			return false

@@ -39,6 +39,7 @@ type socket struct {
 	unsentArray [1][]byte
 
 	hasReadDeadline bool
+	acks            rawsocket.ACKDelayer
 	// writeFunction is a closure over the next three fields, so that a write does not allocate.
 	writeFunction func(descriptor uintptr) bool
 	writeParts    [][]byte
@@ -50,6 +51,7 @@ func newSocket(tcp *net.TCPConn, stream *tlsStream) (*socket, error) {
 	raw, err := tcp.SyscallConn()
 	s := &socket{tcp: tcp, raw: raw, tls: stream}
 	s.writeFunction = func(descriptor uintptr) bool {
+		s.acks.PrepareWrite(descriptor)
 		s.writtenSize, s.writeError = rawsocket.SendParts(descriptor, s.writeParts)
 		return true
 	}
