@@ -1,0 +1,3 @@
+# Shared connections and bare acknowledgements
+
+To be completed with the measurements.
