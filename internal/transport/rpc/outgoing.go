@@ -81,11 +81,12 @@ func openConnection(endpoint *Endpoint, address, secret string) *outgoingConnect
 	c.recordRead(false)
 	go func() {
 		socket, err := c.dial(ctx, address)
-		if err != nil {
+		switch {
+		case err != nil:
 			c.close(err)
-		} else if c.setSocket(socket) {
+		case c.setSocket(socket):
 			(&duplexReceiver{endpoint: endpoint, outgoing: c}).readFrames(socket)
-		} else {
+		default:
 			socket.close()
 		}
 	}()
