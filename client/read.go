@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
@@ -71,6 +72,11 @@ func (c *Client) StartGet(bucket, key string, handler func(*Result)) {
 // StartReadFor is StartGet, or the same for Head if isInfoOnly, on behalf of a gateway's caller, whose
 // credential accessKey is charged. The cluster ignores accessKey unless the Client is embedded in a node.
 func (c *Client) StartReadFor(accessKey, bucket, key string, isInfoOnly bool, handler func(*Result)) {
+	c.StartReadWithin(0, accessKey, bucket, key, isInfoOnly, handler)
+}
+
+// StartReadWithin is StartReadFor for a request that may wait for up to maxDelay, in order to share a packet with others.
+func (c *Client) StartReadWithin(maxDelay time.Duration, accessKey, bucket, key string, isInfoOnly bool, handler func(*Result)) {
 	single := &struct {
 		shardRead
 		keys    [1]string
@@ -94,6 +100,7 @@ func (c *Client) StartReadFor(accessKey, bucket, key string, isInfoOnly bool, ha
 		}
 		handler(&single.results[0])
 	}
+	single.MaxDelay = maxDelay
 	single.prepareAttempt(c)
 	c.router.StartRead(context.Background(), nil, &single.Read, c.timeout)
 }

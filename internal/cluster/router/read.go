@@ -21,6 +21,8 @@ type Read struct {
 	KeyCount int
 	// Delay precedes the first attempt.
 	Delay time.Duration
+	// MaxDelay is how long a read of one key, without a group, may wait for others to the same shard.
+	MaxDelay time.Duration
 
 	state request
 	body  [][]byte
@@ -43,13 +45,20 @@ func (r *Router) StartRead(ctx context.Context, group *rpc.CallGroup, read *Read
 		r.scheduler.Go(read.waitForWindow)
 		return
 	}
-	read.node = read.state.chooseNode(r.maps.GetMap())
-	if read.node == nil {
-		r.scheduler.Go(read.waitAndSend)
+	if !read.holdForBurst() {
+		read.start(group, read.state.startedAt)
+	}
+}
+
+// start makes the first attempt, and never blocks.
+func (r *Read) start(group *rpc.CallGroup, now time.Duration) {
+	router := r.state.router
+	if r.node = r.state.chooseNode(router.maps.GetMap()); r.node == nil {
+		router.scheduler.Go(r.waitAndSend)
 		return
 	}
-	read.state.hasStarted = true
-	read.send(group, read.state.startedAt)
+	r.state.hasStarted = true
+	r.send(group, now)
 }
 
 // enterWindow bounds the batches in flight to the shard.

@@ -86,6 +86,7 @@ type shardState struct {
 	// isLeaderConfirmed is false if leader is only another node's hint.
 	isLeaderConfirmed bool
 	fences            fenceCache
+	burst             readBurst
 	clock             leaderClock
 	// relay is the follower that has last reached leader for this router, or 0.
 	relay        clustermap.NodeID

@@ -64,13 +64,17 @@ func (c *connection) startRead(exchange *fasthttp.RequestCtx) {
 func (c *connection) requestTile(isInfoOnly bool) {
 	r := &c.request
 	c.isInfoOnly, c.readStartedAt = isInfoOnly, c.enterLimiter(&r.server.reads)
-	r.server.store.StartReadFor(c.readOrigin.AccessKey, r.bucket, r.key, isInfoOnly, c.handleResult)
+	c.startStoreRead()
 }
 
 // finishRead never blocks.
 func (c *connection) finishRead(result *client.Result) {
 	r := &c.request
-	r.server.reads.FinishRequest(c.readStartedAt, sched.Real{}.Now(), result.Err == nil || errors.Is(result.Err, client.ErrNotFound))
+	now, isAnswered := sched.Real{}.Now(), result.Err == nil || errors.Is(result.Err, client.ErrNotFound)
+	r.server.reads.FinishRequest(c.readStartedAt, now, isAnswered)
+	if isAnswered {
+		r.server.readDelays.recordLatency(now - c.readStartedAt)
+	}
 	switch {
 	case errors.Is(result.Err, client.ErrLargeObject), result.Info.IsLarge() && r.Query.Has(partNumberParameter):
 		go c.finishLargeRead()

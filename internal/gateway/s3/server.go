@@ -128,6 +128,7 @@ type Server struct {
 	connections               resourcePool
 	admissionQueue            admissionQueue
 	puts, reads               admission.Limiter
+	readDelays                readDelays
 	backlog                   admission.Backlog
 	credentials               credentialSource
 	// corsCache maps a bucket name to its *corsConfiguration.

@@ -147,7 +147,7 @@ func (e *Endpoint) StartCall(group *rpc.CallGroup, address string, method rpc.Me
 	e.process.Go(func() {
 		response, err := e.Call(context.Background(), address, method, timeout, body...)
 		response = bytes.Clone(response)
-		if handler(response, err); group == nil {
+		if handler(response, err); group == nil || group.IsBorrowing {
 			clear(response)
 		}
 	})

@@ -186,7 +186,8 @@ func (c *caller) readTiles(ctx context.Context, keys []string) (api string, resu
 		return "GetBatch", c.client.GetBatch(ctx, simcluster.Bucket, keys)
 	}
 	var done sched.Event
-	c.client.StartGet(simcluster.Bucket, keys[0], func(result *client.Result) {
+	maxDelay := time.Duration(c.process.Random()%2) * time.Millisecond
+	c.client.StartReadWithin(maxDelay, "", simcluster.Bucket, keys[0], false, func(result *client.Result) {
 		results = []client.Result{{Data: bytes.Clone(result.Data), Err: result.Err}}
 		done.Set()
 	})

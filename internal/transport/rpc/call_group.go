@@ -7,6 +7,8 @@ import "slices"
 type CallGroup struct {
 	// Buffers, unless nil, owns the responses.
 	Buffers *ResponseBuffers
+	// IsBorrowing makes each response valid only until its handler returns, as outside a group.
+	IsBorrowing bool
 
 	unflushed []*frameWriter
 	// busyCount is the argument of flush. Only a group of one call waits for the frames of other tasks.

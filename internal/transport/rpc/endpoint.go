@@ -194,7 +194,7 @@ func (e *Endpoint) Call(ctx context.Context, address string, method Method, time
 
 // StartCall implements Transport.
 func (e *Endpoint) StartCall(group *CallGroup, address string, method Method, timeout time.Duration, handler ResponseHandler, body ...[]byte) {
-	call := &pendingCall{timeout: timeout, handler: handler, isBorrowed: group == nil}
+	call := &pendingCall{timeout: timeout, handler: handler, isBorrowed: group == nil || group.IsBorrowing}
 	if group != nil {
 		call.buffers = group.Buffers
 	}

@@ -1,0 +1,24 @@
+package s3
+
+import (
+	"testing"
+	"time"
+)
+
+func TestReadDelayFollowsTheFastestReadAndSparesAClosedLoop(t *testing.T) {
+	const openLoopIdleTime, closedLoopIdleTime = time.Second, 3 * time.Millisecond
+	for _, test := range []struct{ minLatency, idleTime, expected time.Duration }{
+		{time.Millisecond, openLoopIdleTime, 0},
+		{6 * time.Millisecond, openLoopIdleTime, 3 * time.Millisecond},
+		{time.Second, openLoopIdleTime, maxReadDelay},
+		{time.Second, closedLoopIdleTime, 0},
+	} {
+		var delays readDelays
+		for index := range time.Duration(2 * latencySampleCount) {
+			delays.recordLatency(test.minLatency * (1 + index%10))
+		}
+		if delay := delays.getMaxDelay(0, time.Hour, test.idleTime); delay != test.expected {
+			t.Errorf("%+v: the delay is %v", test, delay)
+		}
+	}
+}

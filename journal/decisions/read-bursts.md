@@ -1,0 +1,3 @@
+# Bursts of single reads
+
+To be completed with the measurements.
