@@ -29,6 +29,13 @@ func NewWindow(scheduler Scheduler, limits WindowLimits) *Window {
 	return &Window{semaphore: NewSemaphore(scheduler, limits.MinSize), limits: limits, size: limits.MinSize}
 }
 
+// SetMinSize replaces WindowLimits.MinSize. It takes effect at the next Leave.
+func (w *Window) SetMinSize(minSize int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.limits.MinSize = minSize
+}
+
 // WindowShare is one request's part of a Window.
 type WindowShare struct {
 	window    *Window

@@ -16,6 +16,9 @@ import (
 var uploadWindowLimits = sched.WindowLimits{MinSize: 2 * directWindowSize, MaxSize: 32 * directWindowSize, TargetTime: time.Second}
 
 const (
+	// A client's window has at least minUploadSizePerNode for each node. Dials, transfers and single slow leaders take a
+	// write past the target time in an idle cluster too, and the window would then keep four writes for hundreds of nodes.
+	minUploadSizePerNode = 8 << 20
 	// uploadWaitTimeout allows for the earlier writes on a slow network, which the timeout of a small write
 	// does not. A write waits for only uploadBacklogTimeout if more than maxUploadBacklog bytes are waiting.
 	uploadWaitTimeout    = 30 * time.Second
@@ -32,6 +35,9 @@ const (
 // enterUploadWindow waits until a write of size bytes may be sent. The caller notifies ended
 // once the write has ended. The error is that of ctx or a *protocol.Error.
 func (r *Router) enterUploadWindow(ctx context.Context, shard clustermap.ShardID, size int64, timeout time.Duration) (ended sched.Signal, err error) {
+	if clusterMap := r.maps.GetMap(); r.link != nil && clusterMap != nil {
+		r.uploadWindow.SetMinSize(max(int64(len(clusterMap.Nodes))*minUploadSizePerNode, uploadWindowLimits.MinSize))
+	}
 	var hasProgress func() bool
 	if r.uploadBacklog.Add(size) > maxUploadBacklog {
 		timeout = min(timeout, uploadBacklogTimeout)

@@ -115,3 +115,29 @@ func TestUploadsOfTinyTilesWaitInTheSender(t *testing.T) {
 		})
 	})
 }
+
+// Each write takes longer than the window's target time, however few are in flight.
+func TestClientsUploadWindowGrowsWithTheCluster(t *testing.T) {
+	const writeTime, workerCount = 1500 * time.Millisecond, 16
+	for nodeCount, expectedCount := range map[int]int{12: 4, 100: workerCount} {
+		runCluster(t, 1, func(c *testCluster) {
+			c.router.AdaptToLink()
+			c.currentMap.Nodes = append(c.currentMap.Nodes, make([]clustermap.Node, nodeCount-len(c.currentMap.Nodes))...)
+			heldCount, maxHeldCount := 0, 0
+			c.onWrite = func() {
+				heldCount++
+				maxHeldCount = max(maxHeldCount, heldCount)
+				sched.Sleep(c.process, writeTime)
+				heldCount--
+			}
+			sched.RunLimited(c.process, 6*workerCount, workerCount, func(index int) {
+				if err := c.sendUpload(t.Context(), c.leader); err != nil {
+					t.Errorf("upload %d: %v", index, err)
+				}
+			})
+			if maxHeldCount != expectedCount {
+				t.Errorf("%d nodes held %d uploads, expected %d", nodeCount, maxHeldCount, expectedCount)
+			}
+		})
+	}
+}
