@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
@@ -160,12 +161,22 @@ func (s *Service) findLeader(shard clustermap.ShardID, origin rpc.Sender, method
 func (l *leader) describeOutcome(err error) (header protocol.Header) {
 	if errors.Is(err, codec.ErrWrongShard) {
 		l.jobs.Splitter.WaitForHandoff()
+	} else if errors.Is(err, replication.ErrNotLeader) {
+		l.waitForTransfer()
 	}
 	if err != nil {
 		header = describeError(l.term.Replica, err)
 	}
 	header.Fence = l.term.Sequencer.GetFence()
 	return header
+}
+
+// waitForTransfer delays a refusal while the replica transfers its leadership. The sender could only repeat its request here.
+func (l *leader) waitForTransfer() {
+	deadline := l.term.Now() + maxLeaderWait
+	for l.term.Now() < deadline && l.term.Replica.GetStatus().IsTransferring {
+		sched.Sleep(l.term.Scheduler, leaderPollInterval)
+	}
 }
 
 func encodeResponse(header protocol.Header, response codec.Encodable) [][]byte {

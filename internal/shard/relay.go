@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/catalog"
@@ -16,8 +17,14 @@ import (
 // A sender that cannot reach a shard's leader asks a follower to relay its request. The follower
 // adds the sender's access key, and the leader serves the request as if it had come directly.
 
-// relayTimeout exceeds the timeout of any sender.
-const relayTimeout = time.Minute
+const (
+	// relayTimeout exceeds the timeout of any sender.
+	relayTimeout = time.Minute
+	// maxLeaderWait limits how long a replica holds a request that waits for a change of the leader. Two replicas may
+	// be cut off from the others, and the sender may ask both first.
+	maxLeaderWait      = 150 * time.Millisecond
+	leaderPollInterval = 5 * time.Millisecond
+)
 
 func (s *Service) addRelayHandlers() {
 	catalog.ServeForwardedCalls(s.Server, s.Router)
@@ -71,9 +78,24 @@ func (s *Service) findReachableLeader(shard clustermap.ShardID) *clustermap.Node
 	return node
 }
 
+// waitForReachableLeader repeats findReachableLeader, while this node has a replica that does not lead.
+func (s *Service) waitForReachableLeader(shard clustermap.ShardID) *clustermap.Node {
+	for deadline := s.Scheduler.Now() + maxLeaderWait; ; sched.Sleep(s.Scheduler, leaderPollInterval) {
+		node, hosted := s.findReachableLeader(shard), s.findReplica(shard)
+		if node != nil || hosted == nil || hosted.leader.Load() != nil || s.Scheduler.Now() >= deadline {
+			return node
+		}
+	}
+}
+
 // relayRequest serves rpc.MethodRelay.
 func (s *Service) relayRequest(incoming rpc.Request, method rpc.Method) ([][]byte, error) {
-	node := s.findReachableLeader(clustermap.ShardID(wire.NewReader(incoming.Body).Uvarint()))
+	request, findLeader := wire.NewReader(incoming.Body), s.findReachableLeader
+	shard := clustermap.ShardID(request.Uvarint())
+	if request.Uvarint() == uint64(rpc.MethodWrite) && protocol.IsLeaderQuery(request.Raw(request.Len())) {
+		findLeader = s.waitForReachableLeader
+	}
+	node := findLeader(shard)
 	if node == nil {
 		return s.serveRelayed(incoming.GetSender(), wire.NewReader(incoming.Body)), nil
 	}

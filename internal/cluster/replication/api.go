@@ -128,6 +128,8 @@ type Status struct {
 	IsStagingUnderPressure bool
 	// Refusal is the reason why a proposal with a payload would be refused now, or nil.
 	Refusal error
+	// IsTransferring means that a transfer of the leadership blocks proposals.
+	IsTransferring bool
 }
 
 // Replica is one member of a group. It is safe for concurrent use. Only ReadPayload(s), Erase and

@@ -355,6 +355,7 @@ func (r *replica) GetStatus() Status {
 	status.HealthyVoterCount, status.MinPayloadCopies = 1, r.leader.redundancyCheck.getMinCopies(table)
 	status.LostPayloads, status.HasUndecodablePayload = r.leader.redundancyCheck.lostPayloads, r.leader.redundancyCheck.hasUndecodablePayload
 	status.IsStagingUnderPressure, status.Refusal = r.host.getSpace().isUnderPressure(), r.findRefusal()
+	status.IsTransferring = r.leader.transfer.isBlockingProposals
 	for _, id := range table.listIDs(isVoter) {
 		status.Voters = append(status.Voters, replicaID(id).getNode())
 	}

@@ -16,7 +16,12 @@ import (
 // answers meanwhile that it does not lead proves, without a clock, that the write precedes any term in which it
 // leads afterwards. See protocol.Timing.PrecedesTerm.
 
-const leaderWatchInterval = 25 * time.Millisecond
+// getWatchInterval grows with the time of a ping, or most writes of a slow cluster would cause one.
+func (r *Router) getWatchInterval() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.pingTime.getTimeout(r.scheduler.Now()) / 2
+}
 
 // leaderWatch collects those answers for one shard. Writes are numbered in the order of their starts.
 type leaderWatch struct {
@@ -48,7 +53,7 @@ func (r *Router) watchLeader(shard clustermap.ShardID) watchedWrite {
 	watch.runningCount++
 	if !watch.isWatching {
 		watch.isWatching = true
-		r.queueWatch(queuedWatch{watch, shard, r.scheduler.Now() + leaderWatchInterval})
+		r.queueWatch(queuedWatch{watch, shard, r.scheduler.Now() + r.getWatchInterval()})
 	}
 	return watchedWrite{watch, watch.lastNumber}
 }
@@ -125,7 +130,7 @@ func (w watchedWrite) precedesTerm(address string) bool {
 
 // runLeaderWatch asks the replicas at most once for each write, and only while the shard has no leader that answers.
 func (r *Router) runLeaderWatch(shard clustermap.ShardID, watch *leaderWatch) {
-	for askedNumber := uint64(0); ; sched.Sleep(r.scheduler, leaderWatchInterval) {
+	for askedNumber := uint64(0); ; sched.Sleep(r.scheduler, r.getWatchInterval()) {
 		lastNumber, isWatching := watch.continueIfRunning()
 		if !isWatching {
 			return

@@ -51,6 +51,9 @@ type request struct {
 	denyingNodes  []clustermap.NodeID
 	// isRelayed sends the next attempt as a rpc.MethodRelay.
 	isRelayed bool
+	// search is nil, or ends the next delay. With isQuery, the request is the one that runs it.
+	search  *leaderSearch
+	isQuery bool
 	// lastFailure is the cause that a timeout reports.
 	lastFailure protocol.Header
 	// lastRefusal is the message of the last response with StatusUnavailable, which refusingNode has sent.
@@ -93,7 +96,8 @@ func (r *request) increaseBackoff() {
 }
 
 func (r *request) getDelay() time.Duration {
-	if r.isOrdered && r.lastFailure.Status != protocol.StatusOverloaded && r.timeout-r.getRemainingTime() < orderedBackoffDuration {
+	isLeadersRefusal := r.lastFailure.Status == protocol.StatusOverloaded || r.lastFailure.Status == protocol.StatusUnavailable && r.lastFailure.Fence.Term != 0
+	if r.isOrdered && !isLeadersRefusal && r.timeout-r.getRemainingTime() < orderedBackoffDuration {
 		return min(r.delay, maxOrderedBackoff)
 	}
 	return r.delay
@@ -106,7 +110,11 @@ func (r *request) waitForNode() (*clustermap.Node, error) {
 			if r.timeout-r.getRemainingTime() > mapRefreshDelay && r.lastFailure.Status != protocol.StatusOverloaded {
 				r.router.startMapRefresh()
 			}
-			r.router.scheduler.NewSignal().Wait(r.ctx, min(r.getDelay(), r.getRemainingTime()))
+			if delay := min(r.getDelay(), r.getRemainingTime()); r.search != nil {
+				r.search.found.Wait(r.ctx, r.router.scheduler, delay)
+			} else {
+				r.router.scheduler.NewSignal().Wait(r.ctx, delay)
+			}
 			r.delay = 0
 		}
 		if err := r.ctx.Err(); err != nil {
@@ -167,7 +175,7 @@ func (r *request) countUnreachable(clusterMap *clustermap.Map, now time.Duration
 	return count
 }
 
-// chooseNode returns the cached leader if it is eligible, else the next eligible replica, or nil.
+// chooseNode returns the cached leader or its relay if that is eligible, a guess if nothing is known, or nil.
 func (r *request) chooseNode(clusterMap *clustermap.Map) *clustermap.Node {
 	if clusterMap == nil {
 		return nil
@@ -175,23 +183,31 @@ func (r *request) chooseNode(clusterMap *clustermap.Map) *clustermap.Node {
 	now := r.router.scheduler.Now()
 	r.router.mutex.Lock()
 	defer r.router.mutex.Unlock()
-	r.requiresPing, r.isRelayed = r.requiresPing || now < r.router.requiresPingUntil, false
-	if leader := clusterMap.GetNode(r.shard.leader); leader != nil {
-		if r.checkEligibility(leader, now) {
-			return leader
-		}
-		if r.isRelayed = r.router.getNodeState(leader.ID).isUnreachable(now); !r.isRelayed {
-			return nil
-		}
+	r.requiresPing, r.isRelayed, r.search = r.requiresPing || now < r.router.requiresPingUntil, false, nil
+	switch leader := clusterMap.GetNode(r.shard.leader); {
+	case r.shard.isLeaderMissing:
+	case leader == nil:
+		return r.guessLeader(clusterMap, now)
+	case r.checkEligibility(leader, now):
+		return leader
+	case !r.router.getNodeState(leader.ID).isUnreachable(now):
+		return nil
+	default:
 		if relay := clusterMap.GetNode(r.shard.relay); relay != nil && r.checkEligibility(relay, now) {
+			r.isRelayed = true
 			return relay
 		}
 	}
+	r.joinSearch(now)
+	return nil
+}
+
+// guessLeader returns the next eligible replica, or nil. It requires the router's mutex.
+func (r *request) guessLeader(clusterMap *clustermap.Map, now time.Duration) (chosen *clustermap.Node) {
 	shard := clusterMap.GetShard(r.shardID)
 	if shard == nil {
 		return nil
 	}
-	var chosen *clustermap.Node
 	firstIndex := r.nextNodeIndex
 	for offset := range shard.Nodes {
 		node := clusterMap.GetNode(shard.Nodes[(firstIndex+offset)%len(shard.Nodes)])
@@ -268,8 +284,11 @@ func (r *request) finishAttempt(node *clustermap.Node, sentAt, timeout time.Dura
 		if !r.wasRedirected {
 			r.increaseBackoff()
 		}
-		// The next attempt is a guess, and a shard often has no leader because one of its nodes is unresponsive.
-		r.requiresPing = r.requiresPing || header.Status == protocol.StatusNotLeader && header.Leader == 0
+		if header.Status == protocol.StatusNotLeader && !r.wasRedirected && !r.isQuery {
+			r.router.mutex.Lock()
+			r.shard.isLeaderMissing = !r.shard.isLeaderConfirmed
+			r.router.mutex.Unlock()
+		}
 	}
 	return result{header, reader}, nil
 }
@@ -318,6 +337,7 @@ func (r *request) classifyError(node clustermap.NodeID, err error) (protocol.Hea
 	// After a failed relay the leader is unknown, so the next attempt is not relayed.
 	if r.shard.leader == node || r.isRelayed {
 		r.shard.leader, r.shard.isLeaderConfirmed = 0, false
+		r.shard.isLeaderMissing = !r.isQuery && !errors.Is(err, rpc.ErrDenied)
 	}
 	return header, nil
 }
@@ -336,7 +356,7 @@ func (r *request) recordResponse(node clustermap.NodeID, header protocol.Header,
 	}
 	switch {
 	case !isRetryable(header.Status), header.Status == protocol.StatusOverloaded:
-		shard.leader, shard.isLeaderConfirmed, shard.outageUntil = node, true, 0
+		shard.leader, shard.isLeaderConfirmed, shard.isLeaderMissing, shard.outageUntil = node, true, false, 0
 		if r.isRelayed && header.Leader != 0 {
 			shard.leader, shard.relay = header.Leader, node
 		}

@@ -6,7 +6,8 @@
 // those that answer. Any number of unresponsive nodes therefore costs it one rpc.SilenceTimeout.
 // Machines often fail together, so for a moment after a node becomes unresponsive, all requests do so.
 //
-// A request whose leader is unreachable goes to a follower, which relays it if it can.
+// A request whose leader is unreachable or unknown waits for one search of its shard. It goes to a follower
+// only if that has relayed the search's query.
 package router
 
 import (
@@ -33,8 +34,6 @@ const (
 	pingInterval       = 25 * time.Millisecond
 	pingValidity       = 250 * time.Millisecond
 	mapRefreshInterval = time.Second
-	// leaderPingTimeout is how long a request waits for its leader's ping before it asks the others.
-	leaderPingTimeout = 50 * time.Millisecond
 	// pingPeriod is how long all requests need a ping after a node has become suspect.
 	pingPeriod = 500 * time.Millisecond
 
@@ -77,6 +76,7 @@ type Router struct {
 	isRefreshingMap   bool
 	nextMapRefresh    time.Duration
 	requiresPingUntil time.Duration
+	pingTime          pingTimeEstimate
 	// timeoutCount is the number of requests that have timed out in uploadWindow. That of a shardState counts all of its requests.
 	timeoutCount int
 }
@@ -92,19 +92,25 @@ type shardState struct {
 	relay        clustermap.NodeID
 	outageUntil  time.Duration
 	timeoutCount int
+	// isLeaderMissing means that an attempt has found no leader, so requests wait for search instead of guessing.
+	isLeaderMissing bool
+	// search is nil unless one is running.
+	search           *leaderSearch
+	nextQueriedIndex int
 }
 
 type nodeState struct {
-	isSuspect          bool
-	isPinging          bool
-	pingedAt, nextPing time.Duration
+	isSuspect bool
+	isPinging bool
+	// The running ping is late from pingDueAt.
+	pingDueAt, nextPing time.Duration
 	// responsiveUntil is when the node's last answer expires.
 	responsiveUntil time.Duration
 }
 
 // isUnreachable reports whether the node has failed a request, or is late with a ping.
 func (s *nodeState) isUnreachable(now time.Duration) bool {
-	return s.isSuspect || s.isPinging && now-s.pingedAt >= leaderPingTimeout && now >= s.responsiveUntil
+	return s.isSuspect || s.isPinging && now >= s.pingDueAt && now >= s.responsiveUntil
 }
 
 // New returns a Router with empty caches.
@@ -192,7 +198,7 @@ func (r *Router) RecordStall(duration time.Duration) {
 	}
 }
 
-// WaitForPing reports whether node has just answered, or does within leaderPingTimeout.
+// WaitForPing reports whether node has just answered, or does before its ping is late.
 func (r *Router) WaitForPing(node *clustermap.Node) bool {
 	probe := request{router: r, requiresPing: true}
 	for {
@@ -244,11 +250,11 @@ func (r *Router) getNodeState(id clustermap.NodeID) *nodeState {
 
 // startPing pings node in the background, unless a ping is running or recent. It requires r.mutex.
 func (r *Router) startPing(node *clustermap.Node) {
-	state := r.getNodeState(node.ID)
-	if state.isPinging || r.scheduler.Now() < state.nextPing {
+	state, pingedAt := r.getNodeState(node.ID), r.scheduler.Now()
+	if state.isPinging || pingedAt < state.nextPing {
 		return
 	}
-	state.isPinging, state.pingedAt = true, r.scheduler.Now()
+	state.isPinging, state.pingDueAt = true, pingedAt+r.pingTime.getTimeout(pingedAt)
 	r.scheduler.Go(func() {
 		_, err := r.transport.Call(context.Background(), node.Address, rpc.MethodPing, 2*rpc.SilenceTimeout)
 		r.mutex.Lock()
@@ -259,6 +265,7 @@ func (r *Router) startPing(node *clustermap.Node) {
 			state.nextPing = now + pingInterval
 		} else {
 			state.responsiveUntil = now + pingValidity
+			r.pingTime.addPing(now-pingedAt, now)
 		}
 	})
 }

@@ -89,6 +89,13 @@ func runCluster(t *testing.T, seed uint64, test func(c *testCluster)) {
 				return [][]byte{header.Append(nil)}, nil
 			})
 		}
+		// A follower never reaches the leader, and answers at once.
+		endpoint.Handle(rpc.MethodRelay, func(request rpc.Request) ([][]byte, error) {
+			reader := wire.NewReader(request.Body)
+			reader.Uvarint() // serveWrite skips the method in place of the shard.
+			header := c.serveWrite(node, reader.Raw(reader.Len()))
+			return [][]byte{header.Append(nil)}, nil
+		})
 	}
 	err := world.Run(time.Minute, func(process *sim.Process) {
 		c.process, c.router = process, New(process, c.network.Attach(process, "client", "key"), c)
