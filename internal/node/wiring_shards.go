@@ -35,6 +35,7 @@ func (n *Node) createShardService(sources *chunkSources) {
 			Chunks:    chunks,
 			CacheSize: config.CacheSize - config.CacheSize/hotTileDivisor,
 			Governor:  config.governor,
+			Avoidance: config.avoidance,
 			Memory:    memory,
 		}),
 		Governor:              config.governor,

@@ -12,6 +12,8 @@ type Avoidance int
 const (
 	// AvoidByDecode reads other chunks or fragments in place of a late one.
 	AvoidByDecode Avoidance = iota
+	// AvoidByBulkDecode is AvoidByDecode for a scan or a sample.
+	AvoidByBulkDecode
 	// AvoidByTransfer moves a leadership that could stay.
 	AvoidByTransfer
 	// AvoidByCopy stages a payload in a narrower code, or a second time.
@@ -34,9 +36,11 @@ const (
 )
 
 // avoidanceReserves is the credit that each kind leaves to the later ones, so that frequent decodes cannot starve them.
-var avoidanceReserves = [AvoidanceCount]int64{AvoidByDecode: maxAvoidanceCredit / 2, AvoidByTransfer: maxAvoidanceCredit / 4}
+var avoidanceReserves = [AvoidanceCount]int64{
+	AvoidByBulkDecode: maxAvoidanceCredit * 7 / 8, AvoidByDecode: maxAvoidanceCredit / 2, AvoidByTransfer: maxAvoidanceCredit / 4,
+}
 
-var avoidanceNames = [AvoidanceCount]string{"decode", "transfer", "copy"}
+var avoidanceNames = [AvoidanceCount]string{"decode", "bulk_decode", "transfer", "copy"}
 
 func (a Avoidance) String() string { return avoidanceNames[a] }
 

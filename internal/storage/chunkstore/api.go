@@ -93,7 +93,7 @@ const (
 	PriorityBackground                  // compaction, repair and scrub
 )
 
-// Client reaches the chunk store of any node. All methods block. Errors are those of this
+// Client reaches the chunk store of any node. All methods but CancelRead block. Errors are those of this
 // package or of package rpc.
 //
 // A storage epoch is a value that a node changes at each start and whenever it may have lost a
@@ -108,6 +108,8 @@ type Client interface {
 	WriteReserved(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (storageEpoch uint64, err error)
 	// Read returns a range without verifying it.
 	Read(address string, extent Extent, priority Priority, cause device.Cause) ([]byte, error)
+	// CancelRead makes a Read of extent fail with ErrBusy if it still waits for its disk. It never blocks, and may have no effect.
+	CancelRead(address string, extent Extent)
 	// ReadVerified returns a chunk's whole data. If its header or checksum does not match, the
 	// node counts the chunk as missing, changes its storage epoch and returns ErrMissing. Read still
 	// serves it until it is freed.

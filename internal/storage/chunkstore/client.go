@@ -126,17 +126,21 @@ func getReadTimeout(priority Priority) time.Duration {
 	return defaultTimeout
 }
 
-func (c rpcClient) Read(address string, extent Extent, priority Priority, cause device.Cause) ([]byte, error) {
-	method := rpc.MethodReadChunkBulk
-	if priority != PriorityBackground && extent.Length <= maxSmallReadSize {
-		method = rpc.MethodReadChunk
-	}
+func encodeRead(extent Extent, priority Priority, cause device.Cause) []byte {
 	request := append(extent.Chunk.Append(newRequest()), byte(priority), byte(cause))
 	request = wire.AppendUvarint(wire.AppendUvarint(request, extent.Offset), extent.Length)
 	if extent.Flow != 0 {
 		request = wire.AppendUint32(request, uint32(extent.Flow))
 	}
-	data, err := c.call(address, method, getReadTimeout(priority), request)
+	return request
+}
+
+func (c rpcClient) Read(address string, extent Extent, priority Priority, cause device.Cause) ([]byte, error) {
+	method := rpc.MethodReadChunkBulk
+	if priority != PriorityBackground && extent.Length <= maxSmallReadSize {
+		method = rpc.MethodReadChunk
+	}
+	data, err := c.call(address, method, getReadTimeout(priority), encodeRead(extent, priority, cause))
 	if err == nil && len(data) != extent.Length {
 		return nil, fmt.Errorf("read from %s returned %d bytes, expected %d: %w", address, len(data), extent.Length, wire.ErrMalformed)
 	}

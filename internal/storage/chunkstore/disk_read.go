@@ -3,6 +3,7 @@ package chunkstore
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"stripeseal/internal/storage/device"
@@ -69,17 +70,28 @@ func (d *capacityDisk) checkReadError(offset int64, err error, confirmFailure fu
 	return ErrMissing
 }
 
+// locateExtent returns the disk offset and the length of each piece of extent, in order.
+func (d *capacityDisk) locateExtent(entry slot, extent Extent) iter.Seq2[int64, int] {
+	return func(yield func(int64, int) bool) {
+		for part := range iterateParts(d.getRuns(entry), int(entry.length)) {
+			start, end := max(extent.Offset, part.start), min(extent.Offset+extent.Length, part.start+part.length)
+			if start < end && !yield(getBlockOffset(part.block)+int64(HeaderSize+start-part.start), end-start) {
+				return
+			}
+		}
+	}
+}
+
 // readRange reads part of a chunk's data. It returns ErrMissing if the chunk is freed meanwhile.
 func (d *capacityDisk) readRange(entry slot, extent Extent, class ioClass, cause device.Cause) ([]byte, error) {
 	var pieces [][]byte
 	var err error
-	for part := range iterateParts(d.getRuns(entry), int(entry.length)) {
-		start, end := max(extent.Offset, part.start), min(extent.Offset+extent.Length, part.start+part.length)
-		if start < end && err == nil {
-			var piece []byte
-			piece, err = d.readAt(getBlockOffset(part.block)+int64(HeaderSize+start-part.start), end-start, class, extent.Flow, cause)
-			pieces = append(pieces, piece)
+	for offset, length := range d.locateExtent(entry, extent) {
+		var piece []byte
+		if piece, err = d.readAt(offset, length, class, extent.Flow, cause); err != nil {
+			break
 		}
+		pieces = append(pieces, piece)
 	}
 	if current, isFound := d.findReadableSlot(entry.getID()); !isFound || current.sequence != entry.sequence {
 		return nil, ErrMissing

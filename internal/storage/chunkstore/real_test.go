@@ -23,6 +23,8 @@ type nullServer struct{ rpc.Server }
 
 func (nullServer) Handle(rpc.Method, rpc.Handler) {}
 
+func (nullServer) HandleMessage(rpc.Method, rpc.MessageHandler) {}
+
 func openReal(tb testing.TB, ssd, drive device.Disk, maxChunkSize int) *Store {
 	store, err := Open(Config{
 		Scheduler: sched.Real{}, Logger: slog.New(slog.DiscardHandler), NodeID: 1, MetadataDisk: ssd, MaxChunkSize: maxChunkSize,

@@ -27,6 +27,7 @@ func (s *Store) addHandlers() {
 	server.Handle(rpc.MethodReadChunk, newHandler(s.handleRead))
 	server.Handle(rpc.MethodReadChunkBulk, newHandler(s.handleRead))
 	server.Handle(rpc.MethodReadChunkVerified, newHandler(s.handleReadVerified))
+	server.HandleMessage(rpc.MethodCancelChunkRead, s.handleCancelRead)
 	server.Handle(rpc.MethodFreeChunks, s.newFreeHandler(s.freeChunks))
 	server.Handle(rpc.MethodAbandonChunks, s.newFreeHandler(s.abandonChunks))
 	server.Handle(rpc.MethodEraseChunks, s.newIdentifiedHandler(s.handleErase))
@@ -97,12 +98,17 @@ func (s *Store) handleWrite(reader *wire.Reader, write writeMethod, usesReserve 
 	return response, s.writeChunk(id, data, checksum, write, cause, usesReserve)
 }
 
-func (s *Store) handleRead(reader *wire.Reader) ([]byte, error) {
+func decodeRead(reader *wire.Reader) (Extent, Priority, device.Cause) {
 	id, priority, cause := ReadChunkID(reader), readPriority(reader), readCause(reader)
 	extent := Extent{Chunk: id, Offset: reader.Int(chunkSizeLimit), Length: reader.Int(chunkSizeLimit)}
 	if reader.Len() > 0 {
 		extent.Flow = Flow(reader.Uint32())
 	}
+	return extent, priority, cause
+}
+
+func (s *Store) handleRead(reader *wire.Reader) ([]byte, error) {
+	extent, priority, cause := decodeRead(reader)
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}

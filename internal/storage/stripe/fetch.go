@@ -1,12 +1,12 @@
 package stripe
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/base/latency"
@@ -25,11 +25,12 @@ const (
 	maxAvoidedChunkCount = 2
 	// minToleratingLength exceeds the range that a read of one ordinary tile fetches.
 	minToleratingLength     = 32 << 10
+	minSpareDelay           = 10 * time.Millisecond
 	clientDecodeTimeout     = 5 * time.Second
 	backgroundDecodeTimeout = 5 * time.Minute
 )
 
-var errUnknownNode = errors.New("node is not in the cluster map, or is removed")
+var errSuperseded = errors.New("another read has provided the range")
 
 // fetchRequest asks for the same range of one or more chunks of a segment.
 type fetchRequest struct {
@@ -50,6 +51,8 @@ type fetchRequest struct {
 	sourceCosts []int
 	// route is nil unless an earlier fetch was cut off from too many chunks.
 	route *relayRoute
+	// superseded, unless nil, is set once another fetch has provided the result.
+	superseded *sched.Event
 }
 
 // fetch reads its targets, and if they fail or are slow, enough other chunks to decode them.
@@ -60,6 +63,11 @@ type fetch struct {
 	signal     sched.Signal
 	startedAt  time.Duration
 	isStarted  []bool
+	sentAt     []time.Duration
+	hasMemory  bool
+	// nextRoute is set if the fetch must start again through a relay.
+	nextRoute *relayRoute
+	isEnded   atomic.Bool
 	// hedgeCause is why other chunks than the targets are read.
 	hedgeCause string
 
@@ -81,32 +89,61 @@ func (s *store) fetchRanges(request fetchRequest) (ranges [][]byte, isDecoded bo
 	width := request.layout.GetWidth()
 	f := &fetch{
 		fetchRequest: request, store: s, clusterMap: s.getMap(), signal: s.Scheduler.NewSignal(), startedAt: s.Scheduler.Now(),
-		isStarted: make([]bool, width), ranges: make([][]byte, width), failures: make([]error, width),
+		isStarted: make([]bool, width), sentAt: make([]time.Duration, width), ranges: make([][]byte, width), failures: make([]error, width),
 	}
-	memory, timeout := s.decodeMemory[request.priority], clientDecodeTimeout
-	if request.priority == chunkstore.PriorityBackground {
-		timeout = backgroundDecodeTimeout
+	err = f.readChunks()
+	f.cancelReads()
+	if f.nextRoute != nil {
+		f.releaseMemory()
+		request.route = f.nextRoute
+		return s.fetchRanges(request)
 	}
-	weight := int64(request.layout.DataCount * max(request.length, minDecodeWeight))
-	if f.hedgeCause = f.readTargets(); f.hedgeCause != "" {
-		if request.priority == chunkstore.PriorityBackground {
-			f.hedgeCause = causeBackground
-		} else {
-			defer func(startedAt time.Duration) { latency.ReadDecode.Record(s.Scheduler.Now() - startedAt) }(s.Scheduler.Now())
-		}
-		latency.CountHedge(f.hedgeCause)
-		if memory.Acquire(uint64(request.flow), weight, timeout) {
-			if request.route = f.readSources(); request.route != nil {
-				memory.Release(uint64(request.flow), weight)
-				return s.fetchRanges(request)
-			}
-			defer memory.Release(uint64(request.flow), weight)
-		} else if !f.isComplete(f.getProgress()) {
-			return nil, false, fmt.Errorf("%w: %w: no memory for a degraded read within %v", ErrUnreadable, chunkstore.ErrBusy, timeout)
-		}
+	defer f.releaseMemory()
+	if err != nil {
+		return nil, false, err
 	}
 	return f.decodeTargets()
 }
+
+// readChunks returns once no further response can change the result.
+func (f *fetch) readChunks() error {
+	if f.hedgeCause = f.readTargets(); f.hedgeCause == "" {
+		return nil
+	}
+	timeout, scheduler := clientDecodeTimeout, f.store.Scheduler
+	if f.priority == chunkstore.PriorityBackground {
+		f.hedgeCause, timeout = causeBackground, backgroundDecodeTimeout
+	} else {
+		defer func(startedAt time.Duration) { latency.ReadDecode.Record(scheduler.Now() - startedAt) }(scheduler.Now())
+	}
+	latency.CountHedge(f.hedgeCause)
+	if f.acquireMemory(timeout) {
+		f.nextRoute = f.readSources()
+	} else if !f.isComplete(f.getProgress()) {
+		return fmt.Errorf("%w: %w: no memory for a degraded read within %v", ErrUnreadable, chunkstore.ErrBusy, timeout)
+	}
+	return nil
+}
+
+func (f *fetch) getDecodeWeight() int64 {
+	return int64(f.layout.DataCount * max(f.length, minDecodeWeight))
+}
+
+// acquireMemory reports whether the fetch holds the memory for a decode within timeout.
+func (f *fetch) acquireMemory(timeout time.Duration) bool {
+	f.hasMemory = f.hasMemory || f.store.decodeMemory[f.priority].Acquire(uint64(f.flow), f.getDecodeWeight(), timeout)
+	return f.hasMemory
+}
+
+func (f *fetch) releaseMemory() {
+	if f.hasMemory {
+		f.store.decodeMemory[f.priority].Release(uint64(f.flow), f.getDecodeWeight())
+		f.hasMemory = false
+	}
+}
+
+// isObsolete reports whether another fetch has provided the result.
+func (f *fetch) isObsolete() bool { return f.superseded != nil && f.superseded.IsSet() }
 
 func (f *fetch) getProgress() fetchProgress {
 	f.mutex.Lock()
@@ -147,10 +184,10 @@ func (f *fetch) toleratesOutages(node *clustermap.Node) bool {
 	return f.priority == chunkstore.PriorityBulk && f.length >= minToleratingLength && node.Demotion.Fault == clustermap.FaultFlapping && node.SlowDisk == ""
 }
 
-// toleratesSlowNode reports whether the target at position is read from node although that is slow. Each avoided chunk
-// adds DataCount reads, and on busy machines that load would make further nodes slow.
+// toleratesSlowNode reports whether a client reads the target at position from its demoted node, and hedges it like
+// any other. Each avoided chunk adds DataCount reads, and on busy machines that load would make further nodes slow.
 func (f *fetch) toleratesSlowNode(node *clustermap.Node, position int) bool {
-	if !node.IsSlow() || !slices.Contains(f.targets, position) {
+	if !slices.Contains(f.targets, position) {
 		return false
 	}
 	avoidedCount := 0
@@ -159,7 +196,7 @@ func (f *fetch) toleratesSlowNode(node *clustermap.Node, position int) bool {
 			avoidedCount++
 		}
 	}
-	return avoidedCount > maxAvoidedChunkCount
+	return node.IsSlow() && avoidedCount > maxAvoidedChunkCount || f.priority != chunkstore.PriorityBackground && !isDemotionRare(f.clusterMap)
 }
 
 // isImpossible reports whether a target has failed and cannot be decoded. If a chunk is missing, its
@@ -193,6 +230,7 @@ func (f *fetch) readSources() *relayRoute {
 	startedTargetCount := len(f.isStarted) - len(sources)
 	startedAt := f.store.Scheduler.Now()
 	hedgeAt := startedAt + f.getHedgeDelay()
+	spareAt, readsSpares := hedgeAt, false
 	for isHedged := f.isExhaustive; ; {
 		progress := f.getProgress()
 		if (f.isComplete(progress) || f.isImpossible(progress, isHedged)) && (!f.isExhaustive || len(sources) == 0) {
@@ -200,7 +238,7 @@ func (f *fetch) readSources() *relayRoute {
 		}
 		pendingTargetCount := max(0, startedTargetCount-progress.readTargetCount-progress.failedTargetCount)
 		startCount := f.layout.DataCount - progress.readCount - (progress.pendingCount - pendingTargetCount)
-		if isHedged {
+		if isHedged || readsSpares {
 			startCount = len(sources)
 		}
 		for ; startCount > 0 && len(sources) > 0; startCount-- {
@@ -215,75 +253,22 @@ func (f *fetch) readSources() *relayRoute {
 				return route
 			}
 			f.signal.Wait(context.Background(), probeHedgeDelay)
-		} else if isHedged = !f.signal.Wait(context.Background(), max(hedgeAt-f.store.Scheduler.Now(), 1)); isHedged {
+			continue
+		}
+		now := f.store.Scheduler.Now()
+		if spareAt == hedgeAt && f.priority == chunkstore.PriorityInteractive && f.layout.DataCount-progress.readCount <= min(len(sources), progress.readCount/2) {
+			// The spare chunks can replace all pending ones, once those have taken twice as long as the others.
+			spareAt = min(now+max(now-startedAt, minSpareDelay), hedgeAt)
+		}
+		switch {
+		case f.signal.Wait(context.Background(), max(spareAt-now, 1)):
+		case spareAt < hedgeAt:
+			spareAt, readsSpares = hedgeAt, true
+		default:
+			isHedged = true
 			f.recordOverdueReads(startedAt)
 		}
 	}
-}
-
-func (f *fetch) startRead(position int) {
-	f.isStarted[position] = true
-	latency.CountChunkRead(cmp.Or(f.hedgeCause, priorityCauses[f.priority]), f.length)
-	f.mutex.Lock()
-	f.progress.pendingCount++
-	f.mutex.Unlock()
-	f.store.Scheduler.Go(func() {
-		data, err := f.readChunk(position)
-		targetCount := 0
-		if slices.Contains(f.targets, position) {
-			targetCount = 1
-		}
-		f.mutex.Lock()
-		f.progress.pendingCount--
-		f.failures[position] = err
-		if err == nil {
-			f.ranges[position] = data
-			f.progress.readCount++
-			f.progress.readTargetCount += targetCount
-		} else {
-			f.progress.lastErr = fmt.Errorf("chunk %d on node %d: %w", position, f.layout.Chunks[position].Node, err)
-			f.progress.failedCount++
-			f.progress.failedTargetCount += targetCount
-		}
-		f.mutex.Unlock()
-		f.signal.Notify()
-	})
-}
-
-func (f *fetch) readChunk(position int) (data []byte, err error) {
-	s, id := f.store, f.layout.GetChunkID(position)
-	node := f.clusterMap.GetNode(f.layout.Chunks[position].Node)
-	if node == nil || node.State == clustermap.NodeRemoved {
-		return nil, errUnknownNode
-	}
-	startedAt := s.Scheduler.Now()
-	read := func(chunks chunkstore.Client) (err error) {
-		if f.isVerified {
-			data, err = chunks.ReadVerified(node.Address, id, f.priority, f.cause)
-		} else {
-			data, err = chunks.Read(node.Address, chunkstore.Extent{Chunk: id, Offset: f.offset, Length: f.length, Flow: f.flow}, f.priority, f.cause)
-		}
-		return err
-	}
-	// The result of a relayed read says nothing about the direct path.
-	if f.isRelayed(position) {
-		err = read(s.Chunks.NewRelayed(f.route.node.Address))
-	} else {
-		err = s.callNode(node.ID, func() error { return read(s.Chunks) })
-	}
-	if err != nil {
-		return nil, err
-	}
-	if len(data) != f.length || f.isVerified && wire.Checksum(data) != f.layout.Chunks[position].Checksum {
-		s.Logger.Error("chunk does not match its layout", "segment", id.Segment, "position", position, "node", node.ID)
-		return nil, chunkstore.ErrMissing
-	}
-	if f.priority != chunkstore.PriorityBackground {
-		elapsed := s.Scheduler.Now() - startedAt
-		chunkLatencies[f.priority].Record(elapsed)
-		s.health.recordReadLatency(f.priority, elapsed)
-	}
-	return data, nil
 }
 
 func (f *fetch) decodeTargets() (ranges [][]byte, isDecoded bool, err error) {
@@ -292,6 +277,9 @@ func (f *fetch) decodeTargets() (ranges [][]byte, isDecoded bool, err error) {
 	f.mutex.Unlock()
 	if progress.readTargetCount == len(f.targets) {
 		return ranges, false, nil
+	}
+	if progress.readCount < f.layout.DataCount && progress.lastErr == nil {
+		return nil, false, errSuperseded
 	}
 	if progress.readCount < f.layout.DataCount {
 		return nil, false, fmt.Errorf("%w: segment %v: %w", ErrUnreadable, f.layout.ID, progress.lastErr)

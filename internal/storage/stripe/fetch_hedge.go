@@ -14,6 +14,8 @@ const (
 	// forcedHedgeRound hedge delays after its start, a read is hedged even without credit.
 	forcedHedgeRound     = 8
 	backgroundHedgeDelay = 5 * time.Second
+	// maxHedgeCheckInterval bounds the wait of a fetch whose hedge delay has fallen, or whose result is no longer needed.
+	maxHedgeCheckInterval = 100 * time.Millisecond
 	// transferTimePerByte extends the hedge delay of a long range, at 50 MB/s.
 	transferTimePerByte = 20 * time.Nanosecond
 	// One in diskSampleDivisor reads of a node with a slow disk is sent to it. No fetch waits for those.
@@ -24,58 +26,79 @@ func (f *fetch) getHedgeDelay() time.Duration {
 	if f.priority == chunkstore.PriorityBackground {
 		return backgroundHedgeDelay
 	}
-	return f.store.health.getHedgeDelay(f.priority) + time.Duration(f.length)*transferTimePerByte
+	return f.store.latencies.getHedgeDelay(f.priority) + time.Duration(f.length)*transferTimePerByte
 }
 
-// readTargets returns a cause once other chunks should be read, or "" once the targets are read or
-// have been refused.
+// readTargets returns a cause once other chunks should be read, or "" once the targets are read, have been
+// refused or are no longer needed.
 func (f *fetch) readTargets() (hedgeCause string) {
-	startedAt, worstRank := f.store.Scheduler.Now(), sourceUp
+	worstRank, hasFailed := sourceUp, false
 	for _, position := range f.targets {
-		rank := f.getSourceRank(position)
-		worstRank = max(worstRank, rank)
+		worstRank = max(worstRank, f.getSourceRank(position))
+		hasFailed = hasFailed || !f.store.health.getNode(f.layout.Chunks[position].Node).hasAnsweredSinceFailure()
+	}
+	switch {
+	case worstRank == sourceDown, f.isExhaustive, worstRank != sourceUp && (hasFailed || f.priority == chunkstore.PriorityBackground),
+		// A demoted node may answer sooner than a queue of decodes ends.
+		worstRank == sourceDemoted && f.acquireMemory(f.getHedgeDelay()),
+		worstRank == sourceUnresponsive && f.tryHedge():
+		hedgeCause = rankCauses[worstRank]
+	}
+	for _, position := range f.targets {
 		// An unresponsive node is still asked, because its response is what clears the mark.
-		if rank <= sourceUnresponsive || rank == sourceDemoted && f.isDiskSample(position) {
+		if rank := f.getSourceRank(position); hedgeCause == "" || rank <= sourceUnresponsive || rank == sourceDemoted && f.isDiskSample(position) {
 			f.startRead(position)
 		}
 	}
-	if worstRank != sourceUp || f.isExhaustive {
-		return rankCauses[worstRank]
+	switch {
+	case hedgeCause != "":
+		return hedgeCause
+	case f.priority != chunkstore.PriorityBackground:
+		return f.waitForHedge()
+	case f.waitForTargets(backgroundHedgeDelay):
+		return ""
 	}
-	delay := f.getHedgeDelay()
-	if f.priority == chunkstore.PriorityBackground {
-		if f.waitForTargets(delay) {
-			return ""
-		}
-		return causeBackground
-	}
-	for !f.waitForTargets(min(delay, probeHedgeDelay)) {
+	return causeBackground
+}
+
+// waitForHedge is the wait of readTargets for the started targets of a client.
+func (f *fetch) waitForHedge() (hedgeCause string) {
+	for timeout := f.getHedgeDelay(); !f.waitForTargets(min(timeout, maxHedgeCheckInterval)); {
 		progress := f.getProgress()
 		isBusy := errors.Is(progress.lastErr, chunkstore.ErrBusy)
-		if progress.failedCount > 0 && !isBusy {
-			return causeFailed
-		}
-		// If all disks are saturated, the delay grows meanwhile, so that no decode adds to their queues.
-		elapsed := f.store.Scheduler.Now() - startedAt
-		delay = f.getHedgeDelay()
+		// If all nodes are slow, the delay grows meanwhile, so that no decode adds to their load.
+		elapsed, delay := f.store.Scheduler.Now()-f.startedAt, f.getHedgeDelay()
 		switch {
-		case !isBusy && f.countUnresponsiveFor(f.targets, f.getMinSilence(delay)) > 0:
-			hedgeCause = causeSilent
-		case elapsed >= forcedHedgeRound*delay:
-			hedgeCause = causeOverdue
-		case (isBusy || elapsed >= delay) && f.store.health.readHedges[f.priority].takeCredit(f.layout.DataCount*readHedgeCost, maxReadHedgeDebt):
+		case f.isObsolete():
+			return ""
+		case progress.failedCount > 0 && !isBusy:
+			return causeFailed
+		case (isBusy || elapsed >= delay) && f.tryHedge():
 			hedgeCause = causeSlow
+		case isBusy:
+			return ""
+		case elapsed >= forcedHedgeRound*delay && f.acquireMemory(0):
+			hedgeCause = causeOverdue
 		}
 		if hedgeCause != "" {
 			f.store.hedgeCount.Add(1)
-			f.recordOverdueReads(startedAt)
+			f.recordOverdueReads(f.startedAt)
 			return hedgeCause
 		}
-		if isBusy {
-			break
+		if timeout = delay - elapsed; timeout <= 0 {
+			timeout = elapsed / 4
 		}
 	}
 	return ""
+}
+
+// tryHedge reports whether the fetch has the memory and the credit to decode around live nodes. It never waits,
+// because their responses may come first.
+func (f *fetch) tryHedge() bool {
+	if f.acquireMemory(0) && !f.takeCredit(f.layout.DataCount) {
+		f.releaseMemory()
+	}
+	return f.hasMemory
 }
 
 // isDiskSample selects the reads that still go to a slow disk, so that its node can tell when it has recovered.
@@ -93,27 +116,11 @@ func (f *fetch) waitForTargets(timeout time.Duration) bool {
 	}
 }
 
-// getMinSilence returns the time without an answer to a probe from which a hedge needs no credit. On saturated
-// processors all probes are as slow as the reads, and the decodes of a bulk call would multiply that load.
-func (f *fetch) getMinSilence(hedgeDelay time.Duration) time.Duration {
-	if f.priority == chunkstore.PriorityBulk {
-		return max(hedgeDelay, probeHedgeDelay)
-	}
-	return probeHedgeDelay
-}
-
-// countUnresponsive counts the positions whose read is pending on a node that ignores probes. Such a
-// read will fail, so its hedge needs no credit.
-func (f *fetch) countUnresponsive(positions []int) int {
-	return f.countUnresponsiveFor(positions, probeHedgeDelay)
-}
-
-func (f *fetch) countUnresponsiveFor(positions []int, minSilence time.Duration) (count int) {
+// countUnresponsive counts the positions whose read is pending on a node that ignores probes.
+func (f *fetch) countUnresponsive(positions []int) (count int) {
 	for _, position := range positions {
-		f.mutex.Lock()
-		isPending := f.isStarted[position] && f.ranges[position] == nil && f.failures[position] == nil && !f.isRelayed(position)
-		f.mutex.Unlock()
-		if node := f.clusterMap.GetNode(f.layout.Chunks[position].Node); isPending && node != nil && f.store.getUnresponsiveDuration(node) >= minSilence {
+		isPending := f.isPending(position) && !f.isRelayed(position)
+		if node := f.clusterMap.GetNode(f.layout.Chunks[position].Node); isPending && node != nil && f.store.getUnresponsiveDuration(node) >= probeHedgeDelay {
 			count++
 		}
 	}

@@ -78,7 +78,8 @@ func TestSlowNodesAreReadIfAStripeHasTooManyToAvoid(t *testing.T) {
 		slowCount, downCount int
 		isDecoded            bool
 	}{{1, 0, true}, {2, 0, true}, {1, 1, true}, {3, 0, false}, {1, 2, false}, {4, 2, false}} {
-		runSimulation(t, 1, 22, func(c *fakeCluster, reader Store) {
+		// In a smaller cluster, isDemotionRare would decide.
+		runSimulation(t, 1, 4*nodesPerFreeDemotion, func(c *fakeCluster, reader Store) {
 			layout := c.writeSegment(t, reader, newTiles(1, 400, 12_000)).layout
 			for position := range test.slowCount + test.downCount {
 				if node := c.clusterMap.GetNode(layout.Chunks[position].Node); position < test.slowCount {

@@ -1,7 +1,6 @@
 package stripe
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -21,10 +20,6 @@ const (
 	// maxBulkStartDelay is the time after which a bulk call starts no more reads. Its caller gets the
 	// tiles so far and asks for the rest, instead of timing out.
 	maxBulkStartDelay = 2 * time.Second
-	// A waiting read is classified again after minPromotionInterval, which exceeds the time of an idle
-	// disk, and then each time its wait has doubled or grown by maxPromotionInterval.
-	minPromotionInterval = 15 * time.Millisecond
-	maxPromotionInterval = burstPeriod
 )
 
 var (
@@ -90,7 +85,7 @@ func (s *store) readPending(reader Reader, reads []TileRead, pending []pendingTi
 	}
 	defer memory.Release(uint64(initial.getID()), int64(weight))
 
-	if delay := min(s.health.getSlowestMeanLatency()/gatherDivisor, maxGatherDelay); len(reads) == 1 && delay >= minGatherDelay {
+	if delay := s.latencies.getGatherDelay(); len(reads) == 1 && delay >= minGatherDelay {
 		s.startGathered(reader, pending, delay)
 	} else {
 		s.startExtents(planReads(pending, s.claimExtents))
@@ -126,71 +121,6 @@ func (s *store) startExtents(extentReads []extentRead) {
 }
 
 func (s *store) readForFlow(e *extent, layout *segment.Layout, reading flow) {
-	s.readExtent(e, fetchRequest{layout: layout, priority: reading.getPriority(), flow: reading.getID(), cause: device.CauseRead})
-}
-
-// promoteWhileWaiting keeps a read from waiting in another flow's queue. Its extents may have been
-// claimed by another credential, by a scan, or by the first tile of a viewport, which looks like a sample. They are
-// then read a second time, and a disk that still holds the first read serves both with one seek.
-// It returns the last flow of the call.
-func (s *store) promoteWhileWaiting(reader Reader, reads []TileRead, pending []pendingTile) flow {
-	current := pending[0].flow
-	for waited, interval := time.Duration(0), minPromotionInterval; !s.waitForExtents(pending, interval); {
-		waited += interval
-		interval = min(waited, maxPromotionInterval)
-		current.shape = max(current.shape, s.classifyReads(reader, reads).shape)
-		promoted := current
-		for index := range pending {
-			layout := pending[index].Layout
-			for _, part := range pending[index].parts {
-				if part.extent.addAttempt(promoted) {
-					s.Scheduler.Go(func() { s.readForFlow(part.extent, layout, promoted) })
-				}
-			}
-		}
-	}
-	return current
-}
-
-// waitForExtents reports whether all extents of pending are done within timeout.
-func (s *store) waitForExtents(pending []pendingTile, timeout time.Duration) bool {
-	deadline := s.Scheduler.Now() + timeout
-	for index := range pending {
-		for _, part := range pending[index].parts {
-			if !part.extent.done.IsSet() && !part.extent.done.Wait(context.Background(), s.Scheduler, max(deadline-s.Scheduler.Now(), 1)) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// addAttempt reports whether the caller must read e for promoted, because no read in progress is
-// served as soon as its own would be.
-func (e *extent) addAttempt(promoted flow) bool {
-	isSufficient := func(other flow) bool {
-		if promoted.isInteractive() {
-			return other.account == promoted.account && other.shape >= promoted.shape
-		}
-		return other.account == promoted.account || other.isInteractive()
-	}
-	e.attemptMutex.Lock()
-	defer e.attemptMutex.Unlock()
-	if e.isFinished || e.done.IsSet() || isSufficient(e.flow) || slices.ContainsFunc(e.promotions, isSufficient) {
-		return false
-	}
-	e.promotions = append(e.promotions, promoted)
-	return true
-}
-
-// endAttempt reports whether this attempt decides the result of e: the first success, or the last failure.
-func (e *extent) endAttempt(isSuccess bool) bool {
-	e.attemptMutex.Lock()
-	defer e.attemptMutex.Unlock()
-	e.endedCount++
-	if e.isFinished || !isSuccess && e.endedCount <= len(e.promotions) {
-		return false
-	}
-	e.isFinished = true
-	return true
+	defer func(startedAt time.Duration) { s.latencies.recordFetch(reading.shape, s.Scheduler.Now()-startedAt) }(s.Scheduler.Now())
+	s.readExtent(e, fetchRequest{layout: layout, priority: reading.getPriority(), flow: reading.getID(), cause: device.CauseRead, superseded: &e.done})
 }

@@ -15,7 +15,7 @@ func TestGatheredMissesGetTheirOwnTiles(t *testing.T) {
 			written := cluster.writeSegment(t, writer, newTiles(seed, tileCount, 6000))
 			cluster.injectFault(written.layout, int(seed/uint64(faultCount)), fault(seed%uint64(faultCount)))
 			reader := cluster.newStore(0).(*store)
-			reader.health.meanLatencies[0] = 10 * time.Millisecond
+			reader.latencies.byPriority[0] = 10 * time.Millisecond
 			sched.RunParallel(cluster.scheduler, tileCount, func(index int) {
 				// Arrival order differs from storage order, and each tile is read twice.
 				start := index * 37 % (tileCount / 2)

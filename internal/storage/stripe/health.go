@@ -2,7 +2,6 @@ package stripe
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,14 +11,8 @@ import (
 	"stripeseal/internal/storage/device"
 )
 
-const (
-	// avoidanceTime is how long a node gets chunks only as a last resort after a bad write.
-	avoidanceTime = 5 * time.Second
-
-	minHedgeDelay = 60 * time.Millisecond
-	// hedgeLatencyFactor times the mean latency of a priority's reads is its hedge delay.
-	hedgeLatencyFactor = 4
-)
+// avoidanceTime is how long a node gets chunks only as a last resort after a bad write.
+const avoidanceTime = 5 * time.Second
 
 // nodeHealth is what this node has observed of another. It is ahead of the cluster map.
 type nodeHealth struct {
@@ -57,12 +50,9 @@ const (
 type health struct {
 	scheduler   sched.Scheduler
 	writeHedges hedgeBudget
-	// readHedges and meanLatencies are indexed by the priorities of clients.
-	readHedges [chunkstore.PriorityBackground]hedgeBudget
 
-	mutex         sync.Mutex
-	nodes         map[clustermap.NodeID]nodeHealth
-	meanLatencies [chunkstore.PriorityBackground]time.Duration
+	mutex sync.Mutex
+	nodes map[clustermap.NodeID]nodeHealth
 }
 
 func (h *health) updateNode(id clustermap.NodeID, update func(node *nodeHealth, now time.Duration)) {
@@ -179,27 +169,4 @@ func (h *health) getWriteRank(node *clustermap.Node, cause device.Cause) writeRa
 	default:
 		return rankHealthy
 	}
-}
-
-// recordReadLatency adds a successful read of a client to the mean of its priority, and earns a hedge credit.
-func (h *health) recordReadLatency(priority chunkstore.Priority, latency time.Duration) {
-	h.readHedges[priority].earnCredit()
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	mean := &h.meanLatencies[priority]
-	// The limit keeps one stalled disk from raising the hedge delay of all reads.
-	latency = min(latency, max(minHedgeDelay, hedgeLatencyFactor**mean))
-	*mean += (latency - *mean) / 32
-}
-
-func (h *health) getSlowestMeanLatency() time.Duration {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return slices.Max(h.meanLatencies[:])
-}
-
-func (h *health) getHedgeDelay(priority chunkstore.Priority) time.Duration {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return max(minHedgeDelay, hedgeLatencyFactor*h.meanLatencies[priority])
 }

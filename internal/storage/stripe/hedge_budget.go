@@ -3,9 +3,6 @@ package stripe
 import "sync"
 
 const (
-	// Hedges add at most 10% to the reads of busy disks, after a burst of maxReadHedgeDebt.
-	readHedgeCost    = 10
-	maxReadHedgeDebt = 128 * readHedgeCost
 	// Duplicates of slow chunks add at most 2% to the chunks written, after a burst.
 	writeHedgeCost    = 50
 	maxWriteHedgeDebt = 32 * writeHedgeCost

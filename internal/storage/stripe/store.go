@@ -33,6 +33,8 @@ type Config struct {
 	CacheSize int64
 	// Governor is nil if nothing is paced.
 	Governor *admission.Governor
+	// Avoidance limits the decodes around live nodes. The default is a budget of the Store's own.
+	Avoidance *admission.AvoidanceBudget
 	// Memory is the pool for the stripes of concurrent writes. The default is one of the least size.
 	Memory *admission.Memory
 }
@@ -40,6 +42,7 @@ type Config struct {
 type store struct {
 	Config
 	health    health
+	latencies readLatencies
 	cache     *cache
 	readAhead *readAhead
 	gatherer  missGatherer
@@ -59,11 +62,14 @@ type store struct {
 	recoveries    map[recoveryKey]*recovery
 
 	hitCount, missCount, hedgeCount, writeHedgeCount, decodeCount, mismatchCount atomic.Int64
+	// creditedTileCount is the part of hitCount and missCount that has earned credit.
+	creditedTileCount atomic.Int64
 }
 
 // New returns a Store. It starts no task and preallocates no memory.
 func New(config Config) Store {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Avoidance = cmp.Or(config.Avoidance, &admission.AvoidanceBudget{})
 	s := &store{
 		Config:       config,
 		health:       health{scheduler: config.Scheduler, nodes: map[clustermap.NodeID]nodeHealth{}},

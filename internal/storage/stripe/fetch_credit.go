@@ -1,0 +1,39 @@
+package stripe
+
+import (
+	"stripeseal/internal/base/admission"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/chunkstore"
+)
+
+// This file limits the reads by which a client's fetch avoids a live node. See journal/decisions/read-hedging.md.
+
+// nodesPerFreeDemotion bounds the decodes around demoted nodes that need no credit. Their cost is then that of one
+// failed node, or at most a sixth of a large cluster's reads, whatever the load.
+const nodesPerFreeDemotion = 100
+
+// earnCredit records a chunk read of length bytes that no decode has caused, and the tiles served since the last one.
+func (s *store) earnCredit(length int) {
+	tileCount := s.hitCount.Load() + s.missCount.Load()
+	s.Avoidance.EarnCredit(1+int(max(tileCount-s.creditedTileCount.Swap(tileCount), 0)), length)
+}
+
+// takeCredit reports whether the fetch may make readCount further reads.
+func (f *fetch) takeCredit(readCount int) bool {
+	kind := admission.AvoidByDecode
+	if f.priority == chunkstore.PriorityBulk {
+		kind = admission.AvoidByBulkDecode
+	}
+	return f.store.Avoidance.TakeCredit(kind, readCount*(admission.RequestCost+f.length), f.store.Scheduler.Now())
+}
+
+// isDemotionRare reports whether so few live nodes have slow chunks that reads may treat them as failed.
+func isDemotionRare(clusterMap *clustermap.Map) bool {
+	slowCount := 0
+	for index := range clusterMap.Nodes {
+		if node := &clusterMap.Nodes[index]; node.State == clustermap.NodeUp && node.HasSlowChunks() {
+			slowCount++
+		}
+	}
+	return slowCount <= max(1, len(clusterMap.Nodes)/nodesPerFreeDemotion)
+}

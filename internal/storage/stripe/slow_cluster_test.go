@@ -1,0 +1,111 @@
+package stripe
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/chunkstore"
+)
+
+// The times of these tests are simulated, so they do not depend on the machine.
+
+// newStalls makes percent of the nodes, drawn again every 2 s, answer only once in each period.
+func newStalls(percent uint64, period time.Duration) func(int, time.Duration) time.Duration {
+	return func(index int, now time.Duration) time.Duration {
+		if hashPair(uint64(index), uint64(now/(2*time.Second)))%100 >= percent {
+			return 0
+		}
+		return period - (now+time.Duration(index)*37*time.Millisecond)%period
+	}
+}
+
+func delayFirstNode(index int, _ time.Duration) time.Duration {
+	if index == 0 {
+		return time.Second
+	}
+	return 0
+}
+
+// Without a fault, the figures are 0.03 messages per tile and 1.0x bytes.
+func TestSlownessOfAllNodesCausesBoundedWork(t *testing.T) {
+	const maxMessagesPerTile, maxAmplification = 0.12, 2.2
+	for name, conditions := range map[string]fleetConditions{
+		"constant delay": {nodeCount: 24, getDelay: func(int, time.Duration) time.Duration { return 300 * time.Millisecond }},
+		"jitter":         {nodeCount: 100, meanJitter: 50 * time.Millisecond},
+		"stalls":         {nodeCount: 24, meanJitter: 4 * time.Millisecond, getDelay: newStalls(100, 600*time.Millisecond)},
+		"disks":          {nodeCount: 24, meanJitter: 4 * time.Millisecond, isEveryDiskSlow: true, slowSeekTime: 60 * time.Millisecond},
+	} {
+		for _, conditions.demotedCount = range []int{0, conditions.nodeCount / 10} {
+			conditions := conditions
+			t.Run(fmt.Sprintf("%s, %d demoted", name, conditions.demotedCount), func(t *testing.T) {
+				t.Parallel()
+				result := runFleetModel(t, 1, conditions)
+				if t.Log(result); result.messagesPerTile > maxMessagesPerTile || result.amplification > maxAmplification || result.failedCount > 0 {
+					t.Errorf("expected at most %v messages per tile and %vx bytes, and no failure", maxMessagesPerTile, maxAmplification)
+				}
+			})
+		}
+	}
+}
+
+func TestViewportsAvoidFewFaultyNodes(t *testing.T) {
+	const maxReadTime = 1500 * time.Millisecond
+	for name, test := range map[string]struct {
+		fleetConditions
+		maxP99 time.Duration
+	}{
+		"demoted node of 10":  {fleetConditions{nodeCount: 10, demotedCount: 1, getDelay: delayFirstNode}, 60 * time.Millisecond},
+		"demoted node of 22":  {fleetConditions{nodeCount: 22, demotedCount: 1, getDelay: delayFirstNode}, 60 * time.Millisecond},
+		"unnoticed slow node": {fleetConditions{nodeCount: 22, getDelay: delayFirstNode}, 300 * time.Millisecond},
+		"unnoticed slow disk": {fleetConditions{nodeCount: 10, slowDiskCount: 1, slowSeekTime: 300 * time.Millisecond}, 300 * time.Millisecond},
+		"two stopped of 12":   {fleetConditions{nodeCount: 12, stoppedCount: 2}, 400 * time.Millisecond},
+		"two stopped of 22":   {fleetConditions{nodeCount: 22, stoppedCount: 2}, 400 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test.meanJitter = time.Millisecond
+			result := runFleetModel(t, 1, test.fleetConditions)
+			if t.Log(result); result.viewportP99 > test.maxP99 || result.longestRead > maxReadTime || result.failedCount > 0 {
+				t.Errorf("expected a viewport p99 of at most %v, no read above %v, and no failure", test.maxP99, maxReadTime)
+			}
+		})
+	}
+}
+
+// The first tiles of such a viewport look like samples, but no disk has a queue that a promotion could overtake.
+func TestViewportsThatArriveSlowlyAreReadOnce(t *testing.T) {
+	const maxAmplification = 1.4
+	result := runFleetModel(t, 1, fleetConditions{nodeCount: 100, meanJitter: 10 * time.Millisecond})
+	if t.Log(result); result.amplification > maxAmplification {
+		t.Errorf("expected at most %vx bytes", maxAmplification)
+	}
+}
+
+type cancelRecorder struct {
+	chunkstore.Client
+	addresses []string
+}
+
+func (r *cancelRecorder) CancelRead(address string, _ chunkstore.Extent) {
+	r.addresses = append(r.addresses, address)
+}
+
+func TestHedgedReadIsCanceledAndNotRepeated(t *testing.T) {
+	for level, expectedCount := range map[clustermap.Level]int{clustermap.Level3: 0, clustermap.Level4: 1} {
+		runSimulation(t, 1, 12, func(cluster *fakeCluster, writer Store) {
+			written, recorder := cluster.writeSegment(t, writer, newTiles(1, 200, 9000)), &cancelRecorder{Client: cluster}
+			cluster.clusterMap.Settings.Level = level
+			holder := cluster.getHolder(written.layout, 0)
+			holder.delay, holder.err = time.Second, chunkstore.ErrBusy
+			cluster.requestCount.Store(0)
+			written.checkTiles(t, bindReader(New(Config{Scheduler: cluster.scheduler, Maps: cluster, Chunks: recorder}), Reader{}), 0, 1)
+			sched.Sleep(cluster.scheduler, time.Minute)
+			if count := cluster.requestCount.Load(); len(recorder.addresses) != expectedCount || count != int64(1+written.layout.DataCount) {
+				t.Errorf("level %d: %d reads and cancellations at %v, expected one decode and %d cancellations", level, count, recorder.addresses, expectedCount)
+			}
+		})
+	}
+}

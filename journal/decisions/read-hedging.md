@@ -1,0 +1,59 @@
+# Hedged reads under overload
+
+## Problem
+
+On 600 machines at the whole peak, disks read 7 bytes for each byte served. New metrics on 270 machines (trunk with only those metrics, whole peak, means for one node) gave the causes:
+
+| Chunk reads | MB/s | Remark |
+|---|---|---|
+| Direct | 10.5 | For 3.3 served. Each took 0.19 s. |
+| Decodes around demoted nodes | 5.1 | No credit was needed |
+| Around silent and unresponsive ones | 4.8 | Likewise |
+| Hedges with credit | 2.0 | |
+
+A decode took 2.6 s on average, and only 2.5 of 9.4 hedges a second ended in one. A fetch queued for decode memory, and did not notice there that its target had answered.
+Disks were not the limit: at half the peak they made 11 of 500 seeks a second, with a queue of 1.4 ms.
+
+## Method
+
+`fleet_model_test.go` runs the real store in simulated time, with the reads of one `bench peak` client: 11 slides with a leader each and a cache of 10.5 MiB, 48 viewports a second as 35 single reads through
+ten gateways, and four scans. Disks are FIFO, and processors are free, so extra reads cost less there than on real machines. Each figure is the mean of four seeds of 20 s.
+A *stalled* node answers once in 400 or 600 ms. Each cell is the viewport p99 in ms, and the bytes read for each byte served.
+
+| Conditions | Before | Credit, no queue, spare chunks | And the other three |
+|---|---|---|---|
+| 100 nodes, jitter of 1 ms | 33; 0.95 | 34; 0.95 | 32; 0.96 |
+| Jitter of 10 ms | 96; 1.75 | 100; 1.75 | 88; 1.22 |
+| 5% stalled | 241; 1.86 | 186; 1.88 | 190; 1.73 |
+| 10% stalled, 6 others demoted | 407; 3.79 | 484; 2.65 | 399; 2.25 |
+| All stalled, jitter of 50 ms, 8 demoted | 1,367; 12.69 | 563; 3.75 | 629; 1.48 |
+| 24 nodes, all stalled, 2 demoted | 3,417; 8.28 | 656; 2.38 | 659; 1.28 |
+| 24 nodes, every seek 100 ms | 955; 1.61 | 1,030; 1.67 | 814; 1.26 |
+| One of 22 slow and demoted | 34; 1.69 | 36; 1.69 | 36; 1.70 |
+| The same before its demotion | 222; 1.71 | 134; 1.68 | 129; 1.71 |
+| One slow disk in 10 nodes, before its verdict | 220; 1.07 | 115; 1.07 | 117; 1.07 |
+| Two of 22 stopped | 177; 2.56 | 111; 2.52 | 139; 2.57 |
+
+The other three, each added alone to the middle column, in the row with a jitter of 50 ms (3.75 bytes):
+
+| Change | Bytes | Why |
+|---|---|---|
+| No promotion (the kept rule allows those that can help) | 1.97 | A viewport that arrives slowly begins as samples. Each was read again after 15 ms, in case a sampler had filled the disk's queue. |
+| Demoted nodes are asked if they are not rare | 2.71 | Most are only busy, and 16 others are as late |
+| Misses gather for up to 60 ms (40 was kept) | 2.71 | Fewer viewports fall apart into small groups with read-ahead |
+
+## Decision
+
+- A decode around a live node needs credit from the node's `AvoidanceBudget`, and memory that is free now. Otherwise the fetch waits for its target. A probe's silence no longer starts a decode.
+- Two cases need no credit, because something else bounds them. One is a rare demotion: one node, or one in 100. The other is a read that has taken 32 times the mean latency.
+- Bulk decodes may use only the top eighth of the budget. One window of a scan costs up to 16 MB, which is all that viewports have.
+- Late reads are canceled by a one-way message that names their extent. Reads younger than 60 ms are not, because a packet costs more than they do.
+
+**Why rare demotions are free.** By calculation, one slow node of 22 adds 71% to the chunk reads, and a viewer stays in one chunk for several viewports. The budget's burst is about eight decodes.
+With credit alone, such a viewer would wait for the slow node, and L7 forbids that.
+
+## What failed
+
+- A hedge after two thirds of the delay: 161 ms instead of 186 with 5% stalled, but 422 instead of 369 with 10%, where it used up the credit sooner.
+- Unlimited credit and ten times the memory gave 320 ms with 10% stalled, against 369. A 16+3 decode has 18 sources, and three of them are then stalled in 27% of the cases. No policy helps there.
+- The longer gathering first followed the mean latency alone. After a cold start, the leaders of unpopular slides kept that mean for many seconds, and the p99 of a calm cluster went from 33 to 46 ms. It now also needs a slow latest read.
