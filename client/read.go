@@ -75,8 +75,9 @@ func (c *Client) StartReadFor(accessKey, bucket, key string, isInfoOnly bool, ha
 	c.StartReadWithin(0, accessKey, bucket, key, isInfoOnly, handler)
 }
 
-// StartReadWithin is StartReadFor for a request that may wait for up to maxDelay, in order to share a packet with others.
-func (c *Client) StartReadWithin(maxDelay time.Duration, accessKey, bucket, key string, isInfoOnly bool, handler func(*Result)) {
+// StartReadWithin is StartReadFor for a request that may wait in order to share a packet with others: for
+// burstDuration, or for half of the shard's latency while that has earlier requests.
+func (c *Client) StartReadWithin(burstDuration time.Duration, accessKey, bucket, key string, isInfoOnly bool, handler func(*Result)) {
 	single := &struct {
 		shardRead
 		keys    [1]string
@@ -100,7 +101,7 @@ func (c *Client) StartReadWithin(maxDelay time.Duration, accessKey, bucket, key 
 		}
 		handler(&single.results[0])
 	}
-	single.MaxDelay = maxDelay
+	single.BurstDuration = burstDuration
 	single.prepareAttempt(c)
 	c.router.StartRead(context.Background(), nil, &single.Read, c.timeout)
 }

@@ -21,8 +21,9 @@ type Read struct {
 	KeyCount int
 	// Delay precedes the first attempt.
 	Delay time.Duration
-	// MaxDelay is how long a read of one key, without a group, may wait for others to the same shard.
-	MaxDelay time.Duration
+	// BurstDuration is how long a read without a group may wait for others to the same shard, if that is idle.
+	// With 0, it waits only if the shard is congested.
+	BurstDuration time.Duration
 
 	state request
 	body  [][]byte
@@ -33,6 +34,8 @@ type Read struct {
 	// node and sentAt describe the running attempt.
 	node   *clustermap.Node
 	sentAt time.Duration
+	// isInBurst lasts from holdForBurst until leaveBurst.
+	isInBurst bool
 }
 
 // StartRead never blocks, and calls read.Handler once. After that, read may be started again. group may be nil.
@@ -45,7 +48,7 @@ func (r *Router) StartRead(ctx context.Context, group *rpc.CallGroup, read *Read
 		r.scheduler.Go(read.waitForWindow)
 		return
 	}
-	if !read.holdForBurst() {
+	if group != nil || !read.holdForBurst() {
 		read.start(group, read.state.startedAt)
 	}
 }
@@ -54,6 +57,7 @@ func (r *Router) StartRead(ctx context.Context, group *rpc.CallGroup, read *Read
 func (r *Read) start(group *rpc.CallGroup, now time.Duration) {
 	router := r.state.router
 	if r.node = r.state.chooseNode(router.maps.GetMap()); r.node == nil {
+		r.leaveBurst()
 		router.scheduler.Go(r.waitAndSend)
 		return
 	}
@@ -107,6 +111,7 @@ func (r *Read) send(group *rpc.CallGroup, now time.Duration) {
 }
 
 func (r *Read) handleResponse(response []byte, err error) {
+	r.leaveBurst()
 	reader, err := r.state.convertResult(r.state.finishAttempt(r.node, r.sentAt, r.state.getAttemptTimeout(r.sentAt), response, err))
 	if reader == nil && err == nil {
 		r.state.router.scheduler.Go(r.waitAndSend)

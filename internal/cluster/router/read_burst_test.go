@@ -12,39 +12,48 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-const testMaxDelay = 3 * time.Millisecond
+const testBurstDuration = 3 * time.Millisecond
 
-// instantTransport answers each StartCall at once, and counts a group's calls as one packet.
-type instantTransport struct {
+// countingTransport answers each StartCall after latency, and counts a group's calls as one packet.
+type countingTransport struct {
 	rpc.Transport
+	scheduler   sched.Scheduler
+	latency     time.Duration
 	packetCount int
 	lastGroup   *rpc.CallGroup
 }
 
-func (t *instantTransport) StartCall(group *rpc.CallGroup, _ string, _ rpc.Method, _ time.Duration, handler rpc.ResponseHandler, _ ...[]byte) {
+func (t *countingTransport) StartCall(group *rpc.CallGroup, _ string, _ rpc.Method, _ time.Duration, handler rpc.ResponseHandler, _ ...[]byte) {
 	if group == nil || group != t.lastGroup {
 		t.packetCount++
 	}
 	t.lastGroup = group
-	handler((&protocol.Header{}).Append(nil), nil)
+	if t.latency == 0 {
+		handler((&protocol.Header{}).Append(nil), nil)
+		return
+	}
+	t.scheduler.Go(func() {
+		sched.Sleep(t.scheduler, t.latency)
+		handler((&protocol.Header{}).Append(nil), nil)
+	})
 }
 
 // sendReads starts a read after each pause, and returns the number of packets and the delay of each read.
-func (c *testCluster) sendReads(t *testing.T, maxDelay time.Duration, pauses ...time.Duration) (packetCount int, delays []time.Duration) {
-	transport := &instantTransport{}
+func (c *testCluster) sendReads(t *testing.T, latency, burstDuration time.Duration, pauses ...time.Duration) (packetCount int, delays []time.Duration) {
+	transport := &countingTransport{scheduler: c.process, latency: latency}
 	c.router.transport = transport
 	for _, pause := range pauses {
 		sched.Sleep(c.process, pause)
 		startedAt := c.process.Now()
-		c.router.StartRead(context.Background(), nil, &Read{Shard: 1, Method: rpc.MethodRead, KeyCount: 1, MaxDelay: maxDelay, Handler: func(_ *wire.Reader, err error) {
-			if delays = append(delays, c.process.Now()-startedAt); err != nil {
+		c.router.StartRead(context.Background(), nil, &Read{Shard: 1, Method: rpc.MethodRead, KeyCount: 1, BurstDuration: burstDuration, Handler: func(_ *wire.Reader, err error) {
+			if delays = append(delays, c.process.Now()-startedAt-latency); err != nil {
 				t.Error(err)
 			}
 		}}, DefaultTimeout)
 	}
 	sched.Sleep(c.process, time.Second)
-	// The simulation's timers are slightly late.
-	if len(delays) != len(pauses) || slices.Max(delays) > maxDelay+maxDelay/2 {
+	maxDelay := max(burstDuration, min(latency/2, maxBurstDuration)) + time.Millisecond // The simulation's timers are late.
+	if len(delays) != len(pauses) || slices.Max(delays) > maxDelay || c.router.getShardState(1).burst.inFlightCount != 0 {
 		t.Errorf("%d reads ended after the delays %v, expected at most %v", len(pauses), delays, maxDelay)
 	}
 	return transport.packetCount, delays
@@ -52,31 +61,51 @@ func (c *testCluster) sendReads(t *testing.T, maxDelay time.Duration, pauses ...
 
 func TestReadsOfAViewportShareAPacketAndThoseOfAScanDoNotWait(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
-		const gap = testMaxDelay / 10
+		const gap = testBurstDuration / 10
 		viewports := slices.Repeat([]time.Duration{time.Second, gap, gap, gap}, 10)
-		if packetCount, _ := c.sendReads(t, testMaxDelay, viewports...); packetCount != 10 {
+		if packetCount, _ := c.sendReads(t, 0, testBurstDuration, viewports...); packetCount != 10 {
 			t.Errorf("10 viewports took %d packets, expected 10", packetCount)
 		}
-		if _, delays := c.sendReads(t, testMaxDelay, slices.Repeat([]time.Duration{5 * testMaxDelay}, 20)...); slices.Max(delays[2:]) > 0 {
+		if _, delays := c.sendReads(t, 0, testBurstDuration, slices.Repeat([]time.Duration{5 * testBurstDuration}, 20)...); slices.Max(delays[2:]) > 0 {
 			t.Errorf("a scan had the delays %v, expected none after two reads", delays)
 		}
-		if packetCount, _ := c.sendReads(t, testMaxDelay, viewports...); packetCount > 2*4+8 {
+		if packetCount, _ := c.sendReads(t, 0, testBurstDuration, viewports...); packetCount > 2*4+8 {
 			t.Errorf("10 viewports after a scan took %d packets, expected one each after the first two", packetCount)
 		}
-		if packetCount, _ := c.sendReads(t, 0, viewports...); packetCount != len(viewports) {
-			t.Errorf("%d reads without a MaxDelay took %d packets", len(viewports), packetCount)
+		if packetCount, _ := c.sendReads(t, 0, 0, viewports...); packetCount != len(viewports) {
+			t.Errorf("%d reads without a BurstDuration took %d packets", len(viewports), packetCount)
 		}
 	})
 }
 
-func TestRandomReadsEndOnceWithinTheirMaxDelay(t *testing.T) {
+func TestRandomReadsEndOnceWithinTheirBurstDuration(t *testing.T) {
 	for seed := range uint64(20) {
 		runCluster(t, seed, func(c *testCluster) {
 			pauses := make([]time.Duration, 200)
 			for index := range pauses {
-				pauses[index] = time.Duration(c.process.Random() % (uint64(testMaxDelay) * (1 + seed%4)))
+				pauses[index] = time.Duration(c.process.Random() % (uint64(testBurstDuration) * (1 + seed%4)))
 			}
-			c.sendReads(t, testMaxDelay, pauses...)
+			c.sendReads(t, 0, testBurstDuration, pauses...)
+		})
+	}
+}
+
+func TestSlowerLeaderGetsFewerPackets(t *testing.T) {
+	pauses := slices.Repeat([]time.Duration{2 * time.Millisecond}, 1000)
+	for _, test := range []struct {
+		latency, burstDuration         time.Duration
+		minPacketCount, maxPacketCount int
+	}{
+		{5 * time.Millisecond, testBurstDuration, 450, 550},
+		{20 * time.Millisecond, testBurstDuration, 150, 250},
+		{200 * time.Millisecond, testBurstDuration, 50, 130},
+		{10 * time.Millisecond, 0, 1000, 1000},
+		{200 * time.Millisecond, 0, 50, 200},
+	} {
+		runCluster(t, 1, func(c *testCluster) {
+			if count, _ := c.sendReads(t, test.latency, test.burstDuration, pauses...); count < test.minPacketCount || count > test.maxPacketCount {
+				t.Errorf("%+v: %d reads took %d packets", test, len(pauses), count)
+			}
 		})
 	}
 }

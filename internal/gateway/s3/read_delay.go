@@ -9,19 +9,19 @@ import (
 )
 
 const (
-	// A timer is too coarse for a delay below minReadDelay.
-	minReadDelay, maxReadDelay = time.Millisecond, 8 * time.Millisecond
+	// Where a read can take less than minReadDelay, packets are cheap. maxReadDelay covers the arrivals of a viewport.
+	minReadDelay, maxReadDelay = 1500 * time.Microsecond, 4 * time.Millisecond
 	// latencySampleCount is the number of reads of which the fastest sets the delay.
 	latencySampleCount = 64
 )
 
 // delayingStore is a Store whose reads can wait for others. *client.Client is one.
 type delayingStore interface {
-	StartReadWithin(maxDelay time.Duration, accessKey, bucket, key string, isInfoOnly bool, handler func(*client.Result))
+	StartReadWithin(burstDuration time.Duration, accessKey, bucket, key string, isInfoOnly bool, handler func(*client.Result))
 }
 
-// readDelays decides how long a read may wait in order to share a packet: half as long as the fastest recent read took.
-// That is nothing on a fast network, and grows when the gateway is short of CPU. A closed-loop client never waits.
+// readDelays decides how long a read may wait in order to share a packet: as long as the fastest recent read took.
+// That is nothing on a fast network, and grows when the gateway is short of CPU. A closed-loop client gets 0.
 // See journal/decisions/read-bursts.md.
 type readDelays struct {
 	// detectors is indexed by callerSocket.clientHash.
@@ -32,8 +32,8 @@ type readDelays struct {
 	sampleCount       int
 }
 
-// getMaxDelay takes the arguments of rounds.Detector.AddRequest.
-func (d *readDelays) getMaxDelay(clientHash uint8, now, connectionIdleTime time.Duration) time.Duration {
+// getBurstDuration takes the arguments of rounds.Detector.AddRequest.
+func (d *readDelays) getBurstDuration(clientHash uint8, now, connectionIdleTime time.Duration) time.Duration {
 	d.mutex.Lock()
 	delay := d.delay
 	d.mutex.Unlock()
@@ -49,9 +49,9 @@ func (d *readDelays) recordLatency(latency time.Duration) {
 	if d.sampleCount == 0 || latency < d.minLatency {
 		d.minLatency = latency
 	}
-	d.delay = min(d.delay, latency/2)
+	d.delay = min(d.delay, latency)
 	if d.sampleCount = (d.sampleCount + 1) % latencySampleCount; d.sampleCount == 0 {
-		d.delay = min(d.minLatency/2, maxReadDelay)
+		d.delay = min(d.minLatency, maxReadDelay)
 	}
 }
 
@@ -59,8 +59,8 @@ func (d *readDelays) recordLatency(latency time.Duration) {
 func (c *connection) startStoreRead() {
 	r := &c.request
 	if store, canDelay := r.server.store.(delayingStore); canDelay {
-		maxDelay := r.server.readDelays.getMaxDelay(c.socket.clientHash, c.readStartedAt, c.arrival.connectionIdleTime)
-		store.StartReadWithin(maxDelay, c.readOrigin.AccessKey, r.bucket, r.key, c.isInfoOnly, c.handleResult)
+		burstDuration := r.server.readDelays.getBurstDuration(c.socket.clientHash, c.readStartedAt, c.arrival.connectionIdleTime)
+		store.StartReadWithin(burstDuration, c.readOrigin.AccessKey, r.bucket, r.key, c.isInfoOnly, c.handleResult)
 		return
 	}
 	r.server.store.StartReadFor(c.readOrigin.AccessKey, r.bucket, r.key, c.isInfoOnly, c.handleResult)

@@ -9,7 +9,7 @@ func TestReadDelayFollowsTheFastestReadAndSparesAClosedLoop(t *testing.T) {
 	const openLoopIdleTime, closedLoopIdleTime = time.Second, 3 * time.Millisecond
 	for _, test := range []struct{ minLatency, idleTime, expected time.Duration }{
 		{time.Millisecond, openLoopIdleTime, 0},
-		{6 * time.Millisecond, openLoopIdleTime, 3 * time.Millisecond},
+		{3 * time.Millisecond, openLoopIdleTime, 3 * time.Millisecond},
 		{time.Second, openLoopIdleTime, maxReadDelay},
 		{time.Second, closedLoopIdleTime, 0},
 	} {
@@ -17,7 +17,7 @@ func TestReadDelayFollowsTheFastestReadAndSparesAClosedLoop(t *testing.T) {
 		for index := range time.Duration(2 * latencySampleCount) {
 			delays.recordLatency(test.minLatency * (1 + index%10))
 		}
-		if delay := delays.getMaxDelay(0, time.Hour, test.idleTime); delay != test.expected {
+		if delay := delays.getBurstDuration(0, time.Hour, test.idleTime); delay != test.expected {
 			t.Errorf("%+v: the delay is %v", test, delay)
 		}
 	}

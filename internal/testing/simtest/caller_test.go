@@ -186,8 +186,8 @@ func (c *caller) readTiles(ctx context.Context, keys []string) (api string, resu
 		return "GetBatch", c.client.GetBatch(ctx, simcluster.Bucket, keys)
 	}
 	var done sched.Event
-	maxDelay := time.Duration(c.process.Random()%2) * time.Millisecond
-	c.client.StartReadWithin(maxDelay, "", simcluster.Bucket, keys[0], false, func(result *client.Result) {
+	burstDuration := time.Duration(c.process.Random()%2) * time.Millisecond
+	c.client.StartReadWithin(burstDuration, "", simcluster.Bucket, keys[0], false, func(result *client.Result) {
 		results = []client.Result{{Data: bytes.Clone(result.Data), Err: result.Err}}
 		done.Set()
 	})

@@ -35,6 +35,10 @@ type incomingConnection struct {
 	pongedAt time.Duration
 	// starter is nil, or that of the last inline call in the current read.
 	starter Starter
+	// replyGroup is nil, or has the MethodRead calls in the current read.
+	replyGroup *replyGroup
+	// pongDueAt is 0 unless a read since the last recordDrain has ended inside a frame.
+	pongDueAt time.Duration
 }
 
 func acceptConnection(endpoint *Endpoint, tcp *net.TCPConn) (*incomingConnection, error) {
@@ -165,7 +169,7 @@ func (c *incomingConnection) receiveFrame(header frameHeader, body []byte) {
 		c.endpoint.getMessageHandler(header.method)(request)
 		return
 	}
-	if starter := c.endpoint.startJob(c.admitted, request, header.callID, c); starter != nil {
+	if starter := c.endpoint.startJob(c.admitted, request, header.callID, c.selectReplier(header.method)); starter != nil {
 		c.replaceStarter(starter)
 	}
 	c.admitted = admission{}
@@ -181,13 +185,26 @@ func (c *incomingConnection) replaceStarter(next Starter) {
 // recordRead sends pongs while a backlog arrives, because the dialer's ping is queued behind it.
 func (c *incomingConnection) recordRead(isPartial bool) {
 	c.replaceStarter(nil)
-	if isPartial && getMonotonicTime()-c.pongedAt >= pingDelay {
+	if c.replyGroup = nil; !isPartial {
+		return
+	}
+	if now := getMonotonicTime(); c.pongDueAt == 0 {
+		c.pongDueAt = now + pingDelay
+	} else if now >= c.pongDueAt {
 		c.sendPong()
 	}
 }
 
+// recordDrain follows the last read of the available input. A frame that was there whole, in several TLS records, needs no pong.
+func (c *incomingConnection) recordDrain(isPartial bool) {
+	if c.pongDueAt != 0 && isPartial && getMonotonicTime()-c.pongedAt >= pingDelay {
+		c.sendPong()
+	}
+	c.pongDueAt = 0
+}
+
 func (c *incomingConnection) sendPong() {
-	c.pongedAt = getMonotonicTime()
+	c.pongedAt, c.pongDueAt = getMonotonicTime(), 0
 	c.queueFrame(frameHeader{kind: framePong}, nil)
 	c.writer.flush(0)
 }

@@ -29,7 +29,7 @@ type duplexReceiver struct {
 
 // readFrames returns when the connection has failed, with both sides closed.
 func (d *duplexReceiver) readFrames(socket *socket) {
-	err := socket.readFrames(&frameParser{receiver: d})
+	err := socket.readFrames(&frameParser{receiver: d}, d.recordDrain)
 	if d.outgoing != nil {
 		d.outgoing.close(err)
 		d.endpoint.removeShareable(d.outgoing)
@@ -87,6 +87,12 @@ func (d *duplexReceiver) recordRead(isPartial bool) {
 	}
 	if d.incoming != nil {
 		d.incoming.recordRead(isPartial)
+	}
+}
+
+func (d *duplexReceiver) recordDrain(isPartial bool) {
+	if d.incoming != nil {
+		d.incoming.recordDrain(isPartial)
 	}
 }
 

@@ -185,8 +185,8 @@ func receive(descriptor uintptr, buffer []byte) (int, error) {
 	}
 }
 
-// readFrames feeds parser until the connection fails.
-func (s *socket) readFrames(parser *frameParser) error {
+// readFrames feeds parser until the connection fails. It calls onDrain before each wait for input.
+func (s *socket) readFrames(parser *frameParser, onDrain func(isPartial bool)) error {
 	// All reads are in one RawConn.Read, which waits for the next readiness event whenever the
 	// function returns false. An idle connection therefore holds no buffer, and a short read is not
 	// followed by a second system call that only returns EAGAIN. An end of stream that arrived with
@@ -204,6 +204,7 @@ func (s *socket) readFrames(parser *frameParser) error {
 			switch {
 			case errors.Is(err, syscall.EINTR):
 			case errors.Is(err, syscall.EAGAIN), err == nil && !isFull && s.tls == nil:
+				onDrain(parser.headerLength > 0)
 				return false
 			case err != nil:
 				readError = err
