@@ -1,6 +1,12 @@
 # Sourced by the scripts that run checks concurrently.
 background_process_ids=()
 
+# get_core_share DIVISOR prints that fraction of the machine's cores, and at least 2.
+get_core_share() {
+  local share=$((${GOMAXPROCS:-$(nproc)} / $1))
+  echo $((share < 2 ? 2 : share))
+}
+
 # run_step COMMAND... prints the command's duration and output in one piece when it has ended. COMMAND is a program or a
 # function that uses only exported variables. After STRIPESEAL_STEP_TIMEOUT its process group is ended, and the status is 124.
 run_step() {
