@@ -52,6 +52,7 @@ func (a *application) getGroupReports() (reports []control.GroupReport) {
 	for _, id := range slices.Sorted(maps.Keys(leaders)) {
 		report := control.NewGroupReport(id, leaders[id].term, leaders[id].replica)
 		report.CompletedRebalance = a.shards.GetCompletedRebalance(id)
+		report.LoadTotal = a.shards.GetLoadTotal(id)
 		reports = append(reports, report)
 	}
 	return reports

@@ -211,6 +211,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 		OnJoined:       func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure, SetAsideStates: p.directory, Audit: p.audit,
 	}
 	config.listCertificates, config.MeasureLoad = tlsConfigs.listCertificates, new(loadMeter).measureLoad
+	config.MeasureMachine = new(machineMeter).measureMachine
 	config.extendReport = func(report *status.NodeReport) {
 		p.service.AddTrends(report)
 		p.encryption.addToReport(report)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -18,6 +19,7 @@ const (
 
 // leaderBalance is an assignment of shards to leaders. Slices of shards are indexed by ShardID, and those of nodes by NodeID.
 type leaderBalance struct {
+	*loadSurvey
 	current *state
 	reports map[clustermap.ShardID]GroupReport
 	// placements has the default order of each shard's nodes.
@@ -26,13 +28,17 @@ type leaderBalance struct {
 	// ledShards omits the shards that have a dedicated leader.
 	ledShards [][]clustermap.ShardID
 	// limits is 0 for a node that keeps only the leaderships for which no other has room.
-	limits []int
+	limits    []int
+	nodeLoads []float64
+	// These are of the nodes that have a limit.
+	meanLoad, meanCost float64
 }
 
 // balanceLeaders reorders placements, which have the default order unless their shard is missing from reports. It
 // starts from the leaders of current, so that only the necessary ones change.
-func balanceLeaders(current *state, placements [][]clustermap.NodeID, reports map[clustermap.ShardID]GroupReport) {
-	b := newLeaderBalance(current, placements, reports)
+func balanceLeaders(current *state, placements [][]clustermap.NodeID, reports map[clustermap.ShardID]GroupReport, loads *loadSurvey) {
+	b := newLeaderBalance(current, placements, reports, loads)
+	b.sumLoads()
 	for hasReturned := true; hasReturned; {
 		hasReturned = b.restoreDefaultLeaders()
 	}
@@ -42,6 +48,9 @@ func balanceLeaders(current *state, placements [][]clustermap.NodeID, reports ma
 			hasShed = b.getExcess(id) > 0 && b.shedLeadership(id) || hasShed
 		}
 	}
+	if b.isMoveDue {
+		b.moveLoads()
+	}
 	for id, leader := range b.leaders {
 		if placement := placements[id]; leader != current.FindLeader(placement, clustermap.ShardID(id)) {
 			index := slices.Index(placement, leader)
@@ -50,9 +59,9 @@ func balanceLeaders(current *state, placements [][]clustermap.NodeID, reports ma
 	}
 }
 
-func newLeaderBalance(current *state, placements [][]clustermap.NodeID, reports map[clustermap.ShardID]GroupReport) *leaderBalance {
+func newLeaderBalance(current *state, placements [][]clustermap.NodeID, reports map[clustermap.ShardID]GroupReport, loads *loadSurvey) *leaderBalance {
 	b := &leaderBalance{
-		current: current, reports: reports, placements: placements, leaders: make([]clustermap.NodeID, len(placements)),
+		loadSurvey: loads, current: current, reports: reports, placements: placements, leaders: make([]clustermap.NodeID, len(placements)),
 		ledShards: make([][]clustermap.ShardID, len(current.Nodes)+1), limits: make([]int, len(current.Nodes)+1),
 	}
 	limit, isLarge := current.GetLeaderLimit(maxLeaderPercent), isLargeCluster(current)
@@ -96,12 +105,14 @@ func (b *leaderBalance) setLeader(shard clustermap.ShardID, id clustermap.NodeID
 	previous := b.leaders[shard]
 	b.ledShards[previous] = slices.DeleteFunc(b.ledShards[previous], func(led clustermap.ShardID) bool { return led == shard })
 	b.leaders[shard], b.ledShards[id] = id, append(b.ledShards[id], shard)
+	b.nodeLoads[previous] -= b.shardLoads[shard]
+	b.nodeLoads[id] += b.shardLoads[shard]
 }
 
 // restoreDefaultLeaders returns shards to their default leaders that have room, and reports whether there was any.
 func (b *leaderBalance) restoreDefaultLeaders() (hasReturned bool) {
 	for id := range clustermap.ShardID(len(b.placements)) {
-		if leader := b.current.FindLeader(b.placements[id], id); leader != b.leaders[id] && b.getExcess(leader) < 0 {
+		if leader := b.current.FindLeader(b.placements[id], id); leader != b.leaders[id] && b.getExcess(leader) < 0 && b.mayRestore(id, leader) {
 			b.setLeader(id, leader)
 			hasReturned = true
 		}
@@ -122,9 +133,11 @@ func (b *leaderBalance) shedLeadership(source clustermap.NodeID) bool {
 	for length := 0; length < maxTransferChainLength && bestExcess >= 0; length++ {
 		var reached []clustermap.NodeID
 		for _, sender := range frontier {
+			// A transfer disturbs the requests of its shard.
+			slices.SortStableFunc(b.ledShards[sender], func(left, right clustermap.ShardID) int { return cmp.Compare(b.shardLoads[left], b.shardLoads[right]) })
 			for _, shard := range b.ledShards[sender] {
 				for _, id := range b.placements[shard] {
-					if _, isVisited := receivedShards[id]; isVisited || b.limits[id] == 0 || !b.canLead(id, shard) {
+					if _, isVisited := receivedShards[id]; isVisited || b.limits[id] == 0 || !b.canLead(id, shard) || !b.mayPassOn(shard, id) {
 						continue
 					}
 					if receivedShards[id], reached = shard, append(reached, id); b.getExcess(id) < bestExcess {

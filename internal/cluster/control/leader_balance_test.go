@@ -20,7 +20,7 @@ func changeNodes(t *testing.T, current *state, change func(node *clustermap.Node
 		change(&record.Node)
 		changes.setNode(record)
 	}
-	err := addPlacement(current, changes, reportSettled(current))
+	err := addPlacement(current, changes, reportSettled(current), newLoadSurvey(current))
 	converged, _ := converge(t, mustApply(t, current)(changes, err))
 	return converged
 }

@@ -31,11 +31,15 @@ type session struct {
 	// unresponsiveSince is the time of that heartbeat, or of the start of the leader's observation.
 	unresponsiveSince time.Duration
 	mapVersion        uint64
+	// These smooth the health.Measurements of the heartbeats.
+	busyShare, stolenShare smoothValue
 }
 
 type timedReport struct {
 	GroupReport
 	receivedAt time.Duration
+	// load is the rate of LoadTotal. It outlasts a change of the leader.
+	load smoothValue
 }
 
 // newSession allows one more heartbeatInterval, in which the node finds the leader.
@@ -66,10 +70,15 @@ func (l *leader) recordHeartbeat(received *heartbeat, mapVersion uint64) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	*l.getSession(current, node.ID) = session{last: received, unresponsiveSince: now, mapVersion: mapVersion}
+	observed := l.getSession(current, node.ID)
+	observed.last, observed.unresponsiveSince, observed.mapVersion = received, now, mapVersion
+	observed.stolenShare.addSample(received.Measurements.StolenShare, now)
+	if observed.busyShare.addSample(received.Measurements.BusyShare, now); received.Measurements.BusyShare == 0 && observed.busyShare.value < minMovingBusyShare/2 {
+		observed.busyShare.value = 0
+	}
 	for _, report := range received.Groups {
-		if report.Term >= l.reports[report.Shard].Term {
-			l.reports[report.Shard] = timedReport{GroupReport: report, receivedAt: now}
+		if previous := l.reports[report.Shard]; report.Term >= previous.Term {
+			l.reports[report.Shard] = timedReport{GroupReport: report, receivedAt: now, load: updateLoad(&previous, &report, now)}
 		}
 	}
 	if planned := planNodeState(*node, received, 0, current.Settings); !node.IsDemoted() && planned != *node &&
@@ -83,6 +92,7 @@ func (l *leader) runMonitor() {
 	countersCommittedAt, observedAt := scheduler.Now(), scheduler.Now()
 	holds := holdCountdown{countedAt: scheduler.Now()}
 	var batcher changeBatcher
+	surveyor := loadSurveyor{startedAt: scheduler.Now(), pinnedUntil: map[clustermap.ShardID]time.Duration{}}
 	planNodes := func(current *state) (command, error) {
 		if current.Version == 0 {
 			return l.planFirstMap()
@@ -96,14 +106,19 @@ func (l *leader) runMonitor() {
 			return command{}, nil
 		}
 		l.logNodeChanges(current, changes)
-		return command{Delta: changes}, addPlacement(current, changes, l.getRecentReports())
+		return command{Delta: changes}, addPlacement(current, changes, l.getRecentReports(), surveyor.surveyLoads(l, current, false))
 	}
 	var separator rackSeparator
 	planRacks := func(current *state) (command, error) {
 		return command{Delta: separator.planPositions(current)}, nil
 	}
 	planShards := func(current *state) (command, error) {
-		return command{Delta: planPlacement(current, l.getRecentReports())}, nil
+		loads := surveyor.surveyLoads(l, current, true)
+		changes := planPlacement(current, l.getRecentReports(), loads)
+		if loads.moveCount > 0 {
+			l.config.Logger.Info("moving the leaderships of busy shards", "count", loads.moveCount)
+		}
+		return command{Delta: changes}, nil
 	}
 	planRebalance := func(current *state) (command, error) {
 		return command{Delta: planRebalanceProgress(current, l.getRecentReports())}, nil

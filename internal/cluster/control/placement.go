@@ -28,6 +28,8 @@ type GroupReport struct {
 	HealthyVoterCount int                 `json:"healthy_voter_count"`
 	// CompletedRebalance is the clustermap.Rebalance.Number for which the leader has nothing left to do.
 	CompletedRebalance uint64 `json:"completed_rebalance,omitempty"`
+	// LoadTotal is the work for clients in Term, in tile reads.
+	LoadTotal int64 `json:"load_total,omitempty"`
 }
 
 // NewGroupReport returns the report of a replica that leads in term.
@@ -200,7 +202,7 @@ func balanceHomes(current *state) []clustermap.NodeID {
 }
 
 // planPlacement returns the next step of each reported group toward its target placement.
-func planPlacement(current *state, reports map[clustermap.ShardID]GroupReport) *delta {
+func planPlacement(current *state, reports map[clustermap.ShardID]GroupReport, loads *loadSurvey) *delta {
 	nodes := buildRing(current.nodeRecords)
 	ringIndexes := nodes.listIndexes()
 	incomingCounts := make([]int, len(nodes)+1)
@@ -225,7 +227,7 @@ func planPlacement(current *state, reports map[clustermap.ShardID]GroupReport) *
 		}
 		placements[id] = placement
 	}
-	balanceLeaders(current, placements, reports)
+	balanceLeaders(current, placements, reports, loads)
 	changes := current.newDelta()
 	for id, record := range current.shardRecords {
 		if homes[id] != record.Home || !slices.Equal(placements[id], record.Nodes) {
@@ -237,13 +239,13 @@ func planPlacement(current *state, reports map[clustermap.ShardID]GroupReport) *
 }
 
 // addPlacement adds to changes the placement that follows from them. With a version of its own, a leadership could move twice.
-func addPlacement(current *state, changes *delta, reports map[clustermap.ShardID]GroupReport) error {
+func addPlacement(current *state, changes *delta, reports map[clustermap.ShardID]GroupReport, loads *loadSurvey) error {
 	next, err := current.apply(changes)
 	if err != nil {
 		return err
 	}
 	// A new ring order waits for the rackSeparator, so only leaders change here.
-	for _, record := range planPlacement(next, reports).Shards {
+	for _, record := range planPlacement(next, reports, loads).Shards {
 		if isReordering(&current.shardRecords[record.ID], &record) {
 			changes.setShard(record)
 		}

@@ -69,7 +69,7 @@ func reportSettled(current *state) map[clustermap.ShardID]GroupReport {
 func converge(t testing.TB, current *state) (converged *state, movedCount int) {
 	t.Helper()
 	for range 1000 {
-		changes := planPlacement(current, reportSettled(current))
+		changes := planPlacement(current, reportSettled(current), newLoadSurvey(current))
 		if changes.isEmpty() {
 			return current, movedCount
 		}
@@ -115,7 +115,7 @@ func TestInitialPlacementIsBalancedAndSpreadOverRacks(t *testing.T) {
 			t.Errorf("node %d has %d leaders and %d replicas, expected 8 and 40", node.ID, leaderCount, replicaCount)
 		}
 	}
-	if changes := planPlacement(current, reportSettled(current)); !changes.isEmpty() {
+	if changes := planPlacement(current, reportSettled(current), newLoadSurvey(current)); !changes.isEmpty() {
 		t.Errorf("the initial placement is not stable: %+v", changes.Shards)
 	}
 }
@@ -149,7 +149,7 @@ func TestLostNodeIsReplacedAndGetsItsReplicasBack(t *testing.T) {
 		t.Errorf("the lost node's successor leads %d shards, expected at most 10", leaderCount)
 	}
 	returned := setNodeState(t, lost, 3, clustermap.NodeUp)
-	if changes := planPlacement(returned, reportSettled(returned)); len(changes.Shards) != maxIncomingReplicas {
+	if changes := planPlacement(returned, reportSettled(returned), newLoadSurvey(returned)); len(changes.Shards) != maxIncomingReplicas {
 		t.Errorf("the first step moves %d replicas, expected %d", len(changes.Shards), maxIncomingReplicas)
 	}
 	returned, _ = converge(t, returned)
@@ -196,7 +196,7 @@ func TestPlacementKeepsAQuorumOfReportedVoters(t *testing.T) {
 			if changes, err := planNodeChange(current, []AdminAction{DrainNode, UndrainNode, UndrainNode}[random.IntN(3)], id); err == nil {
 				current = mustApply(t, current)(changes, nil)
 			}
-			current = mustApply(t, current)(planPlacement(current, reports), nil)
+			current = mustApply(t, current)(planPlacement(current, reports, newLoadSurvey(current)), nil)
 			settled := reportSettled(current)
 			for _, record := range current.shardRecords {
 				distinct := slices.Compact(slices.Sorted(slices.Values(record.Nodes)))
@@ -231,7 +231,7 @@ func TestPlannedVotersBoundAllLaterPlacements(t *testing.T) {
 					t.Fatal("a split has made the homes unbalanced")
 				}
 			}
-			if changes := planPlacement(current, reportSettled(current)); !changes.isEmpty() {
+			if changes := planPlacement(current, reportSettled(current), newLoadSurvey(current)); !changes.isEmpty() {
 				current = mustApply(t, current)(changes, nil)
 			}
 			for _, record := range current.shardRecords {
@@ -258,7 +258,7 @@ func BenchmarkPlanPlacement600Nodes(b *testing.B) {
 	current := newTestState(b, 600, 20, 4800)
 	reports := reportSettled(current)
 	for b.Loop() {
-		planPlacement(current, reports)
+		planPlacement(current, reports, newLoadSurvey(current))
 	}
 }
 

@@ -108,7 +108,7 @@ func TestMovesKeepTheRackLimit(t *testing.T) {
 			current.shardRecords[id].Home = clustermap.NodeID(1 + (id+homeOffset)%len(current.Nodes))
 		}
 		for range clustermap.VoterCount {
-			current = mustApply(t, current)(planPlacement(current, reportSettled(current)), nil)
+			current = mustApply(t, current)(planPlacement(current, reportSettled(current), newLoadSurvey(current)), nil)
 			for _, record := range current.shardRecords {
 				if count := current.CountLargestRack(record.Nodes); count > maxRackVoterCount {
 					t.Fatalf("home offset %d: shard %d has %d voters in one rack", homeOffset, record.ID, count)

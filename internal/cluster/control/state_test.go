@@ -32,7 +32,9 @@ func buildHistory(t testing.TB) []*state {
 			return planBucketChange(current, &protocol.BucketRequest{Action: protocol.BucketCreate, Name: "slides"}, time.Unix(1e9, 0))
 		},
 		func(current *state) (*delta, error) { return planNodeChange(current, RemoveNode, 2) },
-		func(current *state) (*delta, error) { return planPlacement(current, reportSettled(current)), nil },
+		func(current *state) (*delta, error) {
+			return planPlacement(current, reportSettled(current), newLoadSurvey(current)), nil
+		},
 		func(current *state) (*delta, error) {
 			return planJoin(current, &joinRequest{Location: Location{Address: "new:1"}, Incarnation: 7})
 		},

@@ -31,6 +31,10 @@ type Measurements struct {
 	// CoreCount and BytesPerSecond are the process's use of processors, and of sockets and files.
 	CoreCount      float64 `json:"cores,omitempty"`
 	BytesPerSecond float64 `json:"bytes_per_second,omitempty"`
+	// BusyShare is the part of the machine's processor time that is not idle, and StolenShare the part of that which the
+	// hypervisor has withheld. Both are 0 unless the process is the machine's main load.
+	BusyShare   float64 `json:"busy_share,omitempty"`
+	StolenShare float64 `json:"stolen_share,omitempty"`
 	// PauseCount is the number of the latest rounds of probes that have started late.
 	PauseCount int `json:"pause_count,omitempty"`
 }

@@ -94,9 +94,17 @@ func (s *Splitter) noteChanges(applied *state.Applied) {
 // RecordRead counts a read of key towards the shard's load.
 func (s *Splitter) RecordRead(key tile.RoutingKey) { s.load.record(key, 1, s.term.Scheduler.Random) }
 
+// GetLoadTotal returns the leader's work for the reads and writes of its term, in tile reads.
+func (s *Splitter) GetLoadTotal() int64 {
+	s.load.mutex.Lock()
+	defer s.load.mutex.Unlock()
+	return s.load.earlierLoad + s.load.load.Load() - (writeLoad-leaderWriteLoad)*s.load.writeCount.Load()
+}
+
 // RecordWrite counts a write of key towards the shard's load.
 func (s *Splitter) RecordWrite(key tile.RoutingKey) {
 	s.load.record(key, writeLoad, s.term.Scheduler.Random)
+	s.load.writeCount.Add(1)
 }
 
 // WaitForCopy returns once the running copy, if there is one, admits a write of keys.

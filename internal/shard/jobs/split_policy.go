@@ -15,6 +15,8 @@ const (
 	defaultSplitLoad      = 80_000
 	// writeLoad is the load of writing a tile, where reading one has load 1.
 	writeLoad = 5
+	// leaderWriteLoad is the part of that which a follower does not have.
+	leaderWriteLoad = 3
 
 	// crowdedShardCount is the number of shards for each node from which the limits of a split rise.
 	crowdedShardCount = 64
@@ -47,12 +49,16 @@ type loadTracker struct {
 	// limit is the load per second above which the shard splits.
 	limit int64
 	load  atomic.Int64
+	// writeCount is not reset.
+	writeCount atomic.Int64
 	// crowding, if above 1, multiplies limit. Only the caller of findSplitKeys uses it.
 	crowding float64
 
 	mutex       sync.Mutex
 	samples     []tile.RoutingKey
 	sampleCount uint64
+	// earlierLoad is that of the windows before windowStart.
+	earlierLoad int64
 	// flatWriteCount is the sampled writes to keys that are not in a slide.
 	flatWriteCount uint64
 	windowStart    time.Duration
@@ -100,6 +106,7 @@ func (t *loadTracker) findSplitKeys(now time.Duration, keys tile.Range, nodeCoun
 		return nil
 	}
 	samples, previous, load := t.samples, t.candidates, float64(t.load.Swap(0))
+	t.earlierLoad += int64(load)
 	t.samples, t.sampleCount, t.flatWriteCount, t.windowStart, t.candidates = nil, 0, 0, now, nil
 	windowLimit := float64(t.limit) * max(t.crowding, 1) * elapsed.Seconds()
 	if load < windowLimit || len(samples) == 0 {

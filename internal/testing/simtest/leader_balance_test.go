@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/node"
 	"stripeseal/internal/testing/simcluster"
@@ -182,5 +184,54 @@ func TestLeadershipsOfTwoAdjacentDeadNodesSpreadEvenly(t *testing.T) {
 		if result := b.observeFor(8 * time.Second); result.maxLeaderCount > leaderShare*5/4 || result.electionCount > 0 {
 			t.Errorf("expected at most 1.25 shares on a node, and no further transfer")
 		}
+	})
+}
+
+func TestBusyShardsOfOneLeaderMoveToOtherVoters(t *testing.T) {
+	t.Parallel()
+	const busyCount, batchSize = 3, 20
+	options := simcluster.Options{NodeCount: 8, ShardCount: 8 * leaderShare}
+	options.Configure = func(config *node.Config) {
+		config.MeasureMachine = func(float64) (busyShare, stolenShare float64) { return 0.7, 0 }
+	}
+	runTrial(t, options, func(r *trial) {
+		busy, initial, isStopped := map[clustermap.ShardID]bool{}, r.findNewestMap(), false
+		for index := 0; len(busy) < busyCount; index++ {
+			slide := fmt.Sprint("slide-", index)
+			shard := initial.FindShard(tile.NewRoutingKey(simcluster.Bucket, slide+"/0"))
+			if shard.Nodes[0] != 3 || busy[shard.ID] {
+				continue
+			}
+			busy[shard.ID] = true
+			r.Main.Go(func() {
+				for count := 0; !isStopped; r.Sleep(200 * time.Millisecond) {
+					tiles := make([]client.Tile, batchSize)
+					for offset := range tiles {
+						tiles[offset], count = r.newTile(fmt.Sprint(slide, "/", count), 100), count+1
+					}
+					r.Machines[2].Node.Prober.NoteActivity()
+					r.Require(r.observer.putTiles(background, tiles...))
+				}
+			})
+		}
+		listLeaders := func() (leaders []clustermap.NodeID) {
+			for _, machine := range r.Machines {
+				for _, report := range machine.Node.GetNodeReport().Groups {
+					if busy[report.Shard] {
+						leaders = append(leaders, machine.Node.Identity.NodeID)
+					}
+				}
+			}
+			return slices.Compact(leaders)
+		}
+		if r.Sleep(15 * time.Second); len(listLeaders()) < busyCount-1 {
+			r.Fatalf("the busy shards are led by the nodes %v, expected at least %d", listLeaders(), busyCount-1)
+		}
+		isStopped = true
+		if r.Sleep(20 * time.Second); !slices.Equal(listLeaders(), []clustermap.NodeID{3}) {
+			r.Fatalf("the idle shards are led by the nodes %v, expected node 3", listLeaders())
+		}
+		r.readAll()
+		r.checkHistory()
 	})
 }

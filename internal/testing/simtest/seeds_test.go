@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -98,6 +99,13 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 		config.JournalCapacity, config.JournalExtentSize, config.TruncationLogSize = limits.journalCapacity, limits.extentSize, limits.truncationLogSize
 		config.PayloadCacheSize, config.CacheSize, config.SplitTileCount = limits.payloadCacheSize, limits.cacheSize, limits.splitTileCount
 		config.SplitLoad, config.SnapshotChunkSize, config.ScrubPeriod = limits.splitLoad, limits.snapshotChunkSize, limits.scrubPeriod
+		if seed%4 == 3 {
+			// Machines whose speeds keep changing pass on their busy shards.
+			config.MeasureMachine = func(float64) (busyShare, stolenShare float64) {
+				period := uint32(config.Scheduler.Now() / (10 * time.Second))
+				return 1, float64((period + crc32.ChecksumIEEE([]byte(config.Location.Address))) % 2)
+			}
+		}
 	}
 	return options, description
 }
