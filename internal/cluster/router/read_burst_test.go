@@ -109,3 +109,17 @@ func TestSlowerLeaderGetsFewerPackets(t *testing.T) {
 		})
 	}
 }
+
+func TestDeposedLeadersRejectionKeepsHeldReads(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.process.Go(func() {
+			sched.Sleep(c.process, testBurstDuration/2)
+			write := writeState{request: c.router.newRequest(context.Background(), 1, DefaultTimeout)}
+			write.fence.Term = 2
+			if err := write.handleFenceRejection(protocol.Header{Fence: protocol.Fence{Term: 1}}); err != nil {
+				t.Error(err)
+			}
+		})
+		c.sendReads(t, 0, testBurstDuration, 0, 0)
+	})
+}

@@ -82,20 +82,26 @@ type Router struct {
 }
 
 type shardState struct {
+	leaderCache
+	// search is nil unless one is running.
+	search *leaderSearch
+	// burst has its own mutex.
+	burst readBurst
+}
+
+// leaderCache is the part of a shardState that may be discarded at any time, so no request may wait in it.
+type leaderCache struct {
 	leader clustermap.NodeID
 	// isLeaderConfirmed is false if leader is only another node's hint.
 	isLeaderConfirmed bool
 	fences            fenceCache
-	burst             readBurst
 	clock             leaderClock
 	// relay is the follower that has last reached leader for this router, or 0.
 	relay        clustermap.NodeID
 	outageUntil  time.Duration
 	timeoutCount int
 	// isLeaderMissing means that an attempt has found no leader, so requests wait for search instead of guessing.
-	isLeaderMissing bool
-	// search is nil unless one is running.
-	search           *leaderSearch
+	isLeaderMissing  bool
 	nextQueriedIndex int
 }
 

@@ -327,7 +327,7 @@ func (w *writeState) handleFenceRejection(header protocol.Header) error {
 		// A deposed leader knows nothing about the attempts in a later term.
 		w.router.mutex.Lock()
 		defer w.router.mutex.Unlock()
-		*w.shard = shardState{search: w.shard.search}
+		w.shard.leaderCache = leaderCache{}
 		w.increaseBackoff()
 		return nil
 	}
