@@ -10,13 +10,15 @@ import (
 type Avoidance int
 
 const (
+	// AvoidByPrecaution stages copies because followers have been slow, or when copies would wait for a late one too.
+	AvoidByPrecaution Avoidance = iota
 	// AvoidByDecode reads other chunks or fragments in place of a late one.
-	AvoidByDecode Avoidance = iota
+	AvoidByDecode
 	// AvoidByBulkDecode is AvoidByDecode for a scan or a sample.
 	AvoidByBulkDecode
 	// AvoidByTransfer moves a leadership that could stay.
 	AvoidByTransfer
-	// AvoidByCopy stages a payload in a narrower code, or a second time.
+	// AvoidByCopy stages a payload as copies, or a second time, because a follower is late.
 	AvoidByCopy
 	// AvoidanceCount is the number of kinds.
 	AvoidanceCount
@@ -37,10 +39,11 @@ const (
 
 // avoidanceReserves is the credit that each kind leaves to the later ones, so that frequent decodes cannot starve them.
 var avoidanceReserves = [AvoidanceCount]int64{
-	AvoidByBulkDecode: maxAvoidanceCredit * 7 / 8, AvoidByDecode: maxAvoidanceCredit / 2, AvoidByTransfer: maxAvoidanceCredit / 4,
+	AvoidByPrecaution: maxAvoidanceCredit * 7 / 8, AvoidByBulkDecode: maxAvoidanceCredit * 7 / 8,
+	AvoidByDecode: maxAvoidanceCredit / 2, AvoidByTransfer: maxAvoidanceCredit / 4,
 }
 
-var avoidanceNames = [AvoidanceCount]string{"decode", "bulk_decode", "transfer", "copy"}
+var avoidanceNames = [AvoidanceCount]string{"precaution", "decode", "bulk_decode", "transfer", "copy"}
 
 func (a Avoidance) String() string { return avoidanceNames[a] }
 

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"stripeseal/internal/base/admission"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/journal"
 )
@@ -142,8 +143,13 @@ func (r *replica) copyLatePayloads() {
 	if lateIndex == 0 || now < copyTime {
 		return
 	}
+	cost := clustermap.VoterCount*admission.RequestCost + getCopiesCost(r.sumUncommittedSizes(lateIndex-1))
+	if !r.mayResend(cost, l.coded.pending[0].startTime, r.getHedgeDelay()) {
+		return
+	}
 	for _, f := range l.followers {
 		if f.isActive && f.match < lateIndex {
+			f.peer.isLate.Store(true)
 			if f.lateIndex != 0 && f.timelyCount < minTimelyCount {
 				f.slowTick = r.host.tick.Load() + slowFollowerTicks
 			}

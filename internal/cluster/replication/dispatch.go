@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"stripeseal/internal/base/admission"
 	"stripeseal/internal/base/latency"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/storage/device"
@@ -103,41 +104,27 @@ func (f *follower) dropHeld(count int) {
 }
 
 // selectActiveFollowers prefers voters with space, then fast ones, then the nearest in the ring. It
-// returns the widest code up to dataCountLimit that needs only fast ones, and whether enough voters
-// have space for a payload of size bytes under limit.
+// returns the widest code up to dataCountLimit that needs only fast ones, or 2+2 if copies have no credit, and whether
+// enough voters have space for a payload of size bytes under limit.
 func (r *replica) selectActiveFollowers(size int, limit int64, dataCountLimit int) (dataCount int, hasCapacity bool) {
-	const (
-		rankFast = iota
-		rankSlow
-		rankDemoted
-		rankFull
-		rankUnusable
-	)
-	table, tick := r.table.Load(), r.host.tick.Load()
-	var ranks [maxMemberCount]uint8
-	fastCount := 0
+	var ranks [maxMemberCount]followerRank
+	var counts [followerRankCount]int
 	for index, f := range r.leader.followers {
-		switch {
-		case f.isLearner() || !table.isLive(f.memberIndex):
-			ranks[index] = rankUnusable
-		case !f.peer.getSpace().hasCapacity(size, limit):
-			ranks[index] = rankFull
-		case f.peer.isDemoted.Load():
-			ranks[index] = rankDemoted
-		case f.isProbing || tick < f.slowTick || f.peer.isSendFailing.Load() || f.match < max(f.lateIndex, r.leader.recentCommits[caughtUpTicks-1]):
-			ranks[index] = rankSlow
-		default:
-			fastCount++
-		}
+		ranks[index] = r.rankFollower(f, size, limit)
+		counts[ranks[index]]++
 	}
+	table, fastCount := r.table.Load(), counts[rankFast]
 	var selected memberSet
 	ownCount := 1
 	if fastCount > toleratedFailureCount && r.host.isJournalLate() {
 		ownCount = 0
 	}
 	dataCount = max(min(dataCountLimit, ownCount+fastCount-toleratedFailureCount), 1)
+	if dataCount == 1 && dataCountLimit > 1 && size > 0 && !r.mayStageCopies(&counts, size) {
+		dataCount = 2
+	}
 	hasCapacity = true
-	for rank := uint8(rankFast); rank < rankUnusable; rank++ {
+	for rank := range rankUnusable {
 		for index := range r.leader.followers {
 			if ranks[index] == rank && ownCount+selected.getCount() < dataCount+toleratedFailureCount {
 				selected |= 1 << index
@@ -202,7 +189,7 @@ func (r *replica) dispatchAppends() {
 		hedgeDelay = r.getScaledHedgeDelay()
 		r.hedgeAppends(now, hedgeDelay)
 		if copyTime, index := r.findCopyTime(hedgeDelay); index != 0 {
-			r.setDeadline(copyTime)
+			r.setDeadline(max(copyTime, l.nextResendTime))
 		}
 	}
 	r.advanceTransfer()
@@ -225,6 +212,9 @@ func (r *replica) hedgeAppends(now, delay time.Duration) {
 			}
 			if hedgeTime += delay; isAdmitted && now < hedgeTime {
 				r.setDeadline(hedgeTime)
+				return
+			}
+			if isAdmitted && len(f.held) > 0 && !r.mayResend(admission.RequestCost+r.sumUncommittedSizes(f.heldPrevious.index), l.admissions[index].time, delay) {
 				return
 			}
 			r.sendHeld(f, r.log.getLastIndex())
@@ -330,6 +320,7 @@ func (r *replica) recordAcknowledgement(f *follower, index uint64) {
 		}
 	}
 	f.isProbing = false
+	f.peer.isLate.Store(false)
 	if f.sampleIndex != 0 && index >= f.sampleIndex {
 		sample := r.host.scheduler.Now() - f.sampleTime
 		f.latency.addSample(sample)

@@ -131,7 +131,7 @@ func (h *Host) runTicker() {
 		if now, period := h.scheduler.Now(), h.tick.period.Load(); now >= period.getEndTime() {
 			// Late ticks mean that the CPU is overloaded, probably on the peers too.
 			lateness = min(max(lateness-lateness/16, now-period.getEndTime()), maxExtraTimeout/2)
-			h.timeoutTicks.Store(baseTimeoutTicks + int64(2*lateness/tickInterval))
+			h.timeoutTicks.Store(baseTimeoutTicks + max(int64(2*lateness/tickInterval), h.commonMarginTicks))
 			h.tick.period.Store(h.planPeriod(period.firstTick+period.tickCount, now))
 			h.startTick()
 		}
@@ -152,13 +152,15 @@ func (h *Host) startTick() {
 	h.payloadRate.startTick()
 	h.detectStalledReads(tick)
 	h.updateIndexBacklog(tick)
-	roundTrips := make([]time.Duration, 0, 2*clustermap.VoterCount)
+	roundTrips, margins := make([]time.Duration, 0, 2*clustermap.VoterCount), make([]int64, 0, 2*clustermap.VoterCount)
 	for _, p := range h.peers.list() {
-		if roundTrip := p.startTick(tick); p.isLive.Load() {
+		roundTrip, marginTicks := p.startTick(tick)
+		if margins = append(margins, marginTicks); p.isLive.Load() {
 			roundTrips = append(roundTrips, roundTrip)
 		}
 	}
 	h.updatePacing(roundTrips)
+	h.commonMarginTicks = findCommonMargin(margins)
 	if h.needsRollbackMarker() {
 		h.rollbackMarkerSignal.Notify()
 	}

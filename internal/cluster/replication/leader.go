@@ -59,6 +59,8 @@ type leaderState struct {
 	dataCount int
 	// alignedIndex is the last entry of an aligned round.
 	alignedIndex uint64
+	// nextResendTime is when a hedge or a copy entry that had no credit asks again.
+	nextResendTime time.Duration
 }
 
 func (r *replica) beginLeadership() {
@@ -181,6 +183,7 @@ func (r *replica) SendProposals() {
 func (r *replica) offerProposedPayload(reference PayloadRef, payload [][]byte, dataCount int, fragments *[clustermap.VoterCount]framedPart) {
 	l, table := r.leader, r.table.Load()
 	l.dataCount = dataCount
+	r.host.config.Avoidance.EarnCredit(0, 2*reference.Size)
 	r.host.counters.bytesByDataCount[dataCount].Add(int64(reference.Size))
 	part := offeredPart{reference: reference, tag: wholePart, checksum: reference.Checksum, content: payload}
 	if dataCount > 1 {
@@ -257,7 +260,8 @@ func (r *replica) releaseAdmissions(throughIndex uint64) {
 
 func (r *replica) pollLeader(current *clustermap.Map, tick int64) {
 	l, table := r.leader, r.table.Load()
-	if !table.hasLiveQuorum() {
+	hasQuorum := table.hasLiveQuorum()
+	if !hasQuorum && !r.isIrreplaceable(tick) {
 		r.logger.Info("stepping down without a quorum", "term", r.term)
 		r.stepDown()
 		return
@@ -282,7 +286,7 @@ func (r *replica) pollLeader(current *clustermap.Map, tick int64) {
 			r.probeIfStalled(f, tick)
 		}
 	}
-	if r.isServing() {
+	if r.isServing() && hasQuorum {
 		r.pollRedundancyCheck(current, tick)
 		r.handOverIfSSDIsFull(tick)
 		r.reconcileGroup(current, tick)

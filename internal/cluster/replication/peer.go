@@ -45,6 +45,8 @@ type peer struct {
 	declinesOptionalTransfers atomic.Bool
 	// isDemoted is clustermap.Node.IsDemoted. No request waits for such a peer while others can replace it.
 	isDemoted atomic.Bool
+	// isLate means that a copy entry has replaced a fragment of the peer, which has acknowledged nothing since.
+	isLate atomic.Bool
 	// batchTick is when the last batch arrived. lastReceiveTick adds the ticks that the peer then skipped.
 	batchTick, lastReceiveTick atomic.Int64
 	// neededTick is when a replica of this node last depended on the peer.
@@ -63,6 +65,7 @@ type peer struct {
 	requestedTick           int64
 	challengeTick           int64
 	isHeartbeatDue          bool
+	margin                  timeoutMargin
 	// hasTraffic means that a batch has left in this tick for another cause than a heartbeat.
 	hasTraffic bool
 	// isHeartbeatHeld means that the heartbeat and the claims wait for such a batch, or for the next tick.
@@ -147,8 +150,8 @@ func (p *peer) updateLiveness() {
 	}
 }
 
-// startTick updates the liveness, and returns the least round trip. The heartbeat leaves with the next flush.
-func (p *peer) startTick(tick int64) time.Duration {
+// startTick updates the liveness, and returns the least round trip and the timeout margin. The heartbeat leaves with the next flush.
+func (p *peer) startTick(tick int64) (roundTrip time.Duration, marginTicks int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.updateLiveness()
@@ -157,7 +160,7 @@ func (p *peer) startTick(tick int64) time.Duration {
 	if tick-max(p.neededTick.Load(), p.requestedTick) < heartbeatLingerTicks {
 		p.isHeartbeatDue = true
 	}
-	return p.clock.roundTrip.getLeast()
+	return p.clock.roundTrip.getLeast(), p.margin.getTicks(tick)
 }
 
 // markNeeded keeps the heartbeats going, and sends the first one without waiting for a tick.
@@ -188,6 +191,9 @@ func (p *peer) acceptBatch(received *batch) bool {
 			p.scheduleHeartbeat()
 		}
 		return false
+	}
+	if p.bootID.Load() == received.journalPosition.bootID {
+		p.margin.addSilence(tick-p.lastReceiveTick.Load(), tick)
 	}
 	if !p.hasReceived() || p.bootID.Load() != received.journalPosition.bootID {
 		p.isReceivingFromThisNode = false

@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/node"
+	"stripeseal/internal/storage/device"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/rpc"
 )
@@ -20,7 +21,7 @@ const (
 	// A node's peak share has these requests a second. A viewport is viewportTileCount gets.
 	peakPutRate, peakViewportRate, peakGetRate = 342, 10, 317
 	viewportTileCount                          = 35
-	ringNodeCount, ringTileSize                = 10, 2000
+	ringNodeCount, ringTileSize                = 10, 6000
 )
 
 // clockCallCounter counts the calls for clock samples.
@@ -51,6 +52,8 @@ type ringResult struct {
 	failureCount               int
 	clockCallCount             int
 	counts                     replication.StagingCounts
+	// journalRatio is the bytes that all journals have written for each byte of a put.
+	journalRatio float64
 }
 
 func runRingLoad(t *testing.T, seed uint64, scenario func(l *ringLoad)) {
@@ -90,6 +93,7 @@ func (l *ringLoad) sumCounts(total *replication.StagingCounts, sign int64) {
 func (l *ringLoad) runShare(share float64, duration time.Duration) *ringResult {
 	result, pendingCount, end := &ringResult{clockCallCount: -l.clockCallCount}, 0, l.World.Now()+duration
 	l.sumCounts(&result.counts, -1)
+	journalSize := l.sumWrittenBytes(device.CauseJournal)
 	startRequest := func(latencies *[]time.Duration, request func(gateway *simcluster.Machine) error) {
 		gateway, startedAt := choose(l.random, l.gateways...), l.World.Now()
 		pendingCount++
@@ -126,6 +130,7 @@ func (l *ringLoad) runShare(share float64, duration time.Duration) *ringResult {
 	for l.Sleep(10 * time.Millisecond); pendingCount > 0; {
 		l.Sleep(10 * time.Millisecond)
 	}
+	result.journalRatio = float64(l.sumWrittenBytes(device.CauseJournal)-journalSize) / float64(len(result.putLatencies)*ringTileSize)
 	slices.Sort(result.putLatencies)
 	slices.Sort(result.getLatencies)
 	return result
@@ -145,10 +150,10 @@ func getPercentile(sorted []time.Duration, percent int) time.Duration {
 }
 
 func (r *ringResult) String() string {
-	return fmt.Sprintf("put p50 %v, p99 %v, max %v; get p50 %v, p99 %v, max %v; %d failures; bytes by code %v; %d copy entries for %d puts",
+	return fmt.Sprintf("put p50 %v, p99 %v, max %v; get p50 %v, p99 %v, max %v; %d failures; bytes by code %v; %d copy entries for %d puts; journal ratio %.2f",
 		getPercentile(r.putLatencies, 50), getPercentile(r.putLatencies, 99), getPercentile(r.putLatencies, 100),
 		getPercentile(r.getLatencies, 50), getPercentile(r.getLatencies, 99), getPercentile(r.getLatencies, 100),
-		r.failureCount, r.counts.BytesByCode[1:], r.counts.CopiedCount, len(r.putLatencies))
+		r.failureCount, r.counts.BytesByCode[1:], r.counts.CopiedCount, len(r.putLatencies), r.journalRatio)
 }
 
 func TestRingTrafficIsBoundedAtAnyLoad(t *testing.T) {
