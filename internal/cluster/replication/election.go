@@ -18,6 +18,8 @@ const (
 	// firstCampaignStagger does so in a new group, whose preferred leader may start a little later.
 	firstCampaignStagger = 500 * time.Millisecond
 	campaignRetry        = 60 * time.Millisecond
+	// A campaign is not repeated within campaignRoundTripCount round trips: two for its messages, and one for their variation.
+	campaignRoundTripCount = 3
 	// maxBackoffShift limits the doubling of campaignRetry after elections that failed.
 	maxBackoffShift = 5
 	// voteSyncFactor times the sync of this replica's vote allows for that of the other voters.
@@ -229,14 +231,19 @@ func (r *replica) getStaggerDelay() (delay time.Duration) {
 		if r.term <= 1 {
 			delay += firstCampaignStagger
 		} else if r.host.getPeer(node).isLive.Load() {
-			delay += campaignStagger
+			delay += r.host.getCampaignStagger()
 		}
 	}
 	return delay
 }
 
+// getCampaignStagger lets a pre-vote arrive before the next voter campaigns.
+func (h *Host) getCampaignStagger() time.Duration {
+	return max(campaignStagger, time.Duration(h.meanRoundTrip.Load()))
+}
+
 func (r *replica) getRetryDelay() time.Duration {
-	delay := campaignRetry << min(r.election.failedCount, maxBackoffShift)
+	delay := max(campaignRetry<<min(r.election.failedCount, maxBackoffShift), campaignRoundTripCount*time.Duration(r.host.meanRoundTrip.Load()))
 	return delay + time.Duration(r.host.scheduler.Random()%uint64(delay))
 }
 
@@ -285,6 +292,8 @@ func (r *replica) handleVoteRequest(m *message) {
 	if r.leaderID != 0 || r.role != raft.StateFollower {
 		return
 	}
+	// The candidate's vote request follows its pre-vote after one round trip.
+	preVoteWait := max(campaignStagger/2, 2*time.Duration(r.host.meanRoundTrip.Load()))
 	remaining := r.election.campaignTime - r.host.scheduler.Now()
 	switch {
 	case isBehind: // The candidate may need this vote, so this replica campaigns soon instead.
@@ -292,7 +301,7 @@ func (r *replica) handleVoteRequest(m *message) {
 	case m.kind == kindVote:
 		r.election.failedCount++
 		r.scheduleCampaign(r.getRetryDelay())
-	case remaining < campaignStagger/2:
-		r.scheduleCampaign(campaignStagger / 2)
+	case remaining < preVoteWait:
+		r.scheduleCampaign(preVoteWait)
 	}
 }

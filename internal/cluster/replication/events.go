@@ -152,14 +152,14 @@ func (h *Host) startTick() {
 	h.payloadRate.startTick()
 	h.detectStalledReads(tick)
 	h.updateIndexBacklog(tick)
-	roundTrips, margins := make([]time.Duration, 0, 2*clustermap.VoterCount), make([]int64, 0, 2*clustermap.VoterCount)
+	roundTrips, margins := make([]roundTripMeter, 0, 2*clustermap.VoterCount), make([]int64, 0, 2*clustermap.VoterCount)
 	for _, p := range h.peers.list() {
 		roundTrip, marginTicks := p.startTick(tick)
 		if margins = append(margins, marginTicks); p.isLive.Load() {
 			roundTrips = append(roundTrips, roundTrip)
 		}
 	}
-	h.updatePacing(roundTrips)
+	h.updateRoundTrips(roundTrips)
 	h.commonMarginTicks = findCommonMargin(margins)
 	if h.needsRollbackMarker() {
 		h.rollbackMarkerSignal.Notify()

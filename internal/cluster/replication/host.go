@@ -94,6 +94,8 @@ type Host struct {
 	// positionSaveTick is when the ticker last saved the journal positions.
 	positionSaveTick int64
 	timeoutTicks     atomic.Int64
+	// meanRoundTrip is the recent round trip to the median peer.
+	meanRoundTrip atomic.Int64
 	// commonMarginTicks belongs to the ticker. It is the last result of findCommonMargin.
 	commonMarginTicks int64
 	// declineLeadershipTick is the tick until which leaders do not hand over to this node.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/rpc"
@@ -150,8 +149,8 @@ func (p *peer) updateLiveness() {
 	}
 }
 
-// startTick updates the liveness, and returns the least round trip and the timeout margin. The heartbeat leaves with the next flush.
-func (p *peer) startTick(tick int64) (roundTrip time.Duration, marginTicks int64) {
+// startTick updates the liveness, and returns the round trips and the timeout margin. The heartbeat leaves with the next flush.
+func (p *peer) startTick(tick int64) (roundTrip roundTripMeter, marginTicks int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.updateLiveness()
@@ -160,7 +159,7 @@ func (p *peer) startTick(tick int64) (roundTrip time.Duration, marginTicks int64
 	if tick-max(p.neededTick.Load(), p.requestedTick) < heartbeatLingerTicks {
 		p.isHeartbeatDue = true
 	}
-	return p.clock.roundTrip.getLeast(), p.margin.getTicks(tick)
+	return p.clock.roundTrip, p.margin.getTicks(tick)
 }
 
 // markNeeded keeps the heartbeats going, and sends the first one without waiting for a tick.
