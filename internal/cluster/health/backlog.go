@@ -32,7 +32,7 @@ func (p *Prober) DiscardBacklogs(previous, current *clustermap.Map) {
 		}
 		p.config.Scheduler.Go(func() {
 			scheduler := p.config.Scheduler
-			for end := scheduler.Now() + handoverTime; scheduler.Now() < end; sched.Sleep(scheduler, maxBacklogTime) {
+			for end := scheduler.Now() + handoverTime; scheduler.Now() < end && p.config.Maps.GetMap().IsDemoted(slow.ID); sched.Sleep(scheduler, maxBacklogTime) {
 				if p.hasBacklog(current, pinged) {
 					p.config.Transport.ResetConnections(slow.Address)
 				}

@@ -56,3 +56,21 @@ func TestSaturationEndsOnlyAProvisionalVerdict(t *testing.T) {
 		}
 	}
 }
+
+// A node's report of its own load follows its peers' observations by a heartbeat.
+func TestLateReportOfANodesOwnLoadEndsItsVerdict(t *testing.T) {
+	const victim = 7
+	m := newLatencyModel(12)
+	for !m.IsDemoted(victim) {
+		m.runWithLoss(time.Second, selectLossyNodes(0.5, victim))
+	}
+	m.getMeasurements = func(id clustermap.NodeID) Measurements {
+		if id == victim {
+			return Measurements{CoreCount: 3}
+		}
+		return Measurements{CoreCount: 0.5}
+	}
+	if m.runWithLoss(2*time.Second, selectLossyNodes(0.5, victim)); m.IsDemoted(victim) {
+		t.Error("the busy node is still demoted")
+	}
+}

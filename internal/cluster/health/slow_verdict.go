@@ -26,6 +26,8 @@ const (
 	recentVerdictTime     = 2 * time.Minute
 	// measurementDelay is the time in which a node's own measurements follow its peers' observations.
 	measurementDelay = time.Second
+	// loadReportTime allows also for the queue that a node's own load builds ahead of its report.
+	loadReportTime = 2 * measurementDelay
 	// slowHistoryTime without evidence ends the count of a node's verdicts.
 	slowHistoryTime = 3 * maxBackoff
 	// At most one in slowShareDivisor nodes is slow or has a slow disk, because the others take over its work.
@@ -187,7 +189,7 @@ func (t *tracker) judgeLateProbes(id clustermap.NodeID, evidence string, round R
 	isNew := verdict.evidence == ""
 	verdict.update(evidence, round.Elapsed, minAccusedTime, &t.SlowCount)
 	verdict.isProvisional = (isNew && !isLasting || verdict.isProvisional) && verdict.evidence != "" && !isSevere && verdict.accusedTime < lastingTime
-	if verdict.isProvisional && isDoubtful {
+	if verdict.isProvisional && (isDoubtful || survey.isBusy(id) && verdict.accusedTime <= loadReportTime) {
 		verdict.evidence, verdict.isProvisional = "", false
 		t.SlowCount--
 	}
