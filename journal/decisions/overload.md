@@ -214,3 +214,12 @@ It catches a gateway that serves abandoned requests. It misses one that never sh
 
 - Refusing by slide instead of at random would keep the batches of the admitted slides large, and could pass 90%. It would starve slides in turn, and was not tried.
 - `TestRandomFaults` has no gateway queue. A refused request never reaches the cluster, so its checker would see nothing new.
+
+## The ingest on 600 machines
+
+A request of 32 MB took 5 s, of which its leader needed 0.35. That is Little's law: the preload keeps 16 requests open, whatever `--concurrency` says, and a client sent 68 to 81 MB/s.
+The upload window admitted four of them, because one write above 1 s shrinks it to its minimum. A client's minimum is now 8 MiB for each node, so nothing changes up to 16 nodes.
+`TestClientsUploadWindowGrowsWithTheCluster` has 16 writes in flight instead of 4.
+
+The gain on real machines is not shown. In a later run without the change, clients sent 130 to 142 MB/s, and so narrow a range suggests the limit of their links.
+13% of the requests were sent twice: a shard's first new slide in a term makes its fence stale. That was left, and the three nodes with 2.2 GB were not traced; the later run had at most 0.9.

@@ -16,9 +16,10 @@ const (
 	// Growth during minFailoverTime without any success does not count.
 	minFailoverTime = 500 * time.Millisecond
 	// A limit also starts if minStalledCount requests are in flight, and none has finished for maxFailoverTime. The
-	// callers of such a backlog would time out and retry faster than it is served.
-	maxFailoverTime = 2 * time.Second
-	minStalledCount = 256
+	// callers of such a backlog would time out and retry faster than it is served. A host that withholds its
+	// processors causes stalls of up to maxShortStallTime, which need minShortStalledCount.
+	maxFailoverTime, maxShortStallTime    = 2 * time.Second, 4 * time.Second
+	minStalledCount, minShortStalledCount = 256, 2048
 	// A limit is strict after such a stall, or once callers give up. Any other is at least minLimit, because a few slow
 	// shards would fill a lower one, and the requests of all others would be refused.
 	minStrictLimit, minLimit = 32, 256
@@ -44,8 +45,8 @@ type Limiter struct {
 	successCount, slowCount atomic.Int64
 	// intervalStart is the time of a success. finishedAt is that of the last result, or the end of an idle time.
 	intervalStart, finishedAt atomic.Int64
-	// The last stall has ended with stalledCount requests in flight. Those that have waited in the kernel arrive until backlogEnd.
-	stalledCount, backlogEnd atomic.Int64
+	// The requests that have waited in the kernel during the last stall arrive until backlogEnd. They start a limit from maxBacklogCount.
+	maxBacklogCount, backlogEnd atomic.Int64
 
 	// overloadedAt is the last time at which the limit was reached or requested, or an interval was slow.
 	overloadedAt atomic.Int64
@@ -76,12 +77,19 @@ func (l *Limiter) StartRequest(now, queuedTime time.Duration) {
 		finishedAt = max(finishedAt, now-queuedTime)
 		l.finishedAt.Store(int64(finishedAt))
 	}
-	isStalled := now-finishedAt > maxFailoverTime || now < time.Duration(l.backlogEnd.Load()) && count > l.stalledCount.Load()*5/4
-	if isStalled && count >= minStalledCount {
+	stallTime := now - finishedAt
+	if stallTime > maxFailoverTime && count >= getMinStalledCount(stallTime) || now < time.Duration(l.backlogEnd.Load()) && count >= l.maxBacklogCount.Load() {
 		l.startStrictLimit(now)
 	} else if limit := l.limit.Load(); limit > 0 && count >= limit {
 		l.overloadedAt.Store(int64(now))
 	}
+}
+
+func getMinStalledCount(stallTime time.Duration) int64 {
+	if stallTime <= maxShortStallTime {
+		return minShortStalledCount
+	}
+	return minStalledCount
 }
 
 // startStrictLimit starts the least limit, or prolongs the present one if that is strict.
@@ -117,7 +125,7 @@ func (l *Limiter) resetLimit(limit int64) {
 func (l *Limiter) FinishRequest(startedAt, now time.Duration, isSuccess bool) {
 	if gap := now - time.Duration(l.finishedAt.Load()); gap > time.Millisecond {
 		if l.finishedAt.Store(int64(now)); gap > maxFailoverTime {
-			l.stalledCount.Store(l.inFlightCount.Load())
+			l.maxBacklogCount.Store(max(l.inFlightCount.Load()*5/4+1, getMinStalledCount(gap)))
 			l.backlogEnd.Store(int64(now + maxFailoverTime))
 		}
 	}

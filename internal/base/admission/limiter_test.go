@@ -97,6 +97,19 @@ func TestBurstIsLimitedOnlyAfterALongPauseOfTheGateway(t *testing.T) {
 	}
 }
 
+func TestSmallBacklogOfAShortStallIsServed(t *testing.T) {
+	var queue requestQueue
+	refusedCount := 0
+	for millisecond := range 6000 {
+		capacity := 5
+		if millisecond >= 1000 && millisecond < 4000 {
+			capacity = 0
+		}
+		refusedCount += queue.runMillisecond(millisecond%2, capacity, true)
+	}
+	checkCondition(t, "refusals of 500 requests a second, with a stall of 3 s", refusedCount > 0, false)
+}
+
 func TestShortStallSoonAfterAnOverloadCausesNoRefusal(t *testing.T) {
 	var queue requestQueue
 	for range 2000 {

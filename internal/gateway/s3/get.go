@@ -23,9 +23,9 @@ type deferredResponse struct {
 	// While unsent is not zero, the rest of the connection's state belongs to the read.
 	unsent sync.WaitGroup
 	// handleResult is finishRead, allocated once.
-	handleResult  func(*client.Result)
-	isInfoOnly    bool
-	readStartedAt time.Duration
+	handleResult func(*client.Result)
+	isInfoOnly   bool
+	limitedRead  limitedRequest
 	// isLast means that the connection ends with the response.
 	isLast   bool
 	isHTTP11 bool
@@ -63,7 +63,7 @@ func (c *connection) startRead(exchange *fasthttp.RequestCtx) {
 
 func (c *connection) requestTile(isInfoOnly bool) {
 	r := &c.request
-	c.isInfoOnly, c.readStartedAt = isInfoOnly, c.enterLimiter(&r.server.reads)
+	c.isInfoOnly, c.limitedRead = isInfoOnly, r.enterLimiter(&r.server.reads)
 	c.startStoreRead()
 }
 
@@ -71,9 +71,9 @@ func (c *connection) requestTile(isInfoOnly bool) {
 func (c *connection) finishRead(result *client.Result) {
 	r := &c.request
 	now, isAnswered := sched.Real{}.Now(), result.Err == nil || errors.Is(result.Err, client.ErrNotFound)
-	r.server.reads.FinishRequest(c.readStartedAt, now, isAnswered)
+	c.limitedRead.leaveLimiter(now, isAnswered)
 	if isAnswered {
-		r.server.readDelays.recordLatency(now - c.readStartedAt)
+		r.server.readDelays.recordLatency(now - c.limitedRead.startedAt)
 	}
 	switch {
 	case errors.Is(result.Err, client.ErrLargeObject), result.Info.IsLarge() && r.Query.Has(partNumberParameter):

@@ -25,7 +25,9 @@ func (r *request) checkOverload() error {
 		return nil
 	}
 	inspect := func() (time.Duration, bool) { return inspectInput(r.connection.socket.Conn) }
-	if r.key == "" || r.server.backlog.AdmitRequest(limiter, r.parsedAt, r.parsedAt-r.connection.arrival.earliest, inspect) {
+	backlog := &r.server.backlog
+	if r.key == "" || backlog.AdmitRequest(&limiter.Limiter, r.parsedAt, r.parsedAt-r.connection.arrival.earliest, inspect) ||
+		!backlog.IsShedding(r.parsedAt) && limiter.GetGroup(r.key).IsExempt(r.parsedAt) {
 		return nil
 	}
 	if size := r.exchange.Request.Header.ContentLength(); size > 0 && size <= maxDiscardedSize && !r.Headers.Has("expect") {
@@ -61,9 +63,18 @@ func (s *Server) isAbandoned(socket *rawsocket.Conn) bool {
 // A refused body of up to maxDiscardedSize costs less to read than a new connection.
 const maxDiscardedSize = 256 << 10
 
-// enterLimiter returns the argument for limiter.FinishRequest.
-func (c *connection) enterLimiter(limiter *admission.Limiter) (startedAt time.Duration) {
-	startedAt = sched.Real{}.Now()
-	limiter.StartRequest(startedAt, c.arrival.readAt-c.arrival.earliest)
-	return startedAt
+// limitedRequest is a request that counts in a limiter.
+type limitedRequest struct {
+	group     admission.SlideGroup
+	startedAt time.Duration
+}
+
+func (r *request) enterLimiter(limiter *admission.SlideLimiter) limitedRequest {
+	entered, arrival := limitedRequest{limiter.GetGroup(r.key), sched.Real{}.Now()}, &r.connection.arrival
+	entered.group.StartRequest(entered.startedAt, arrival.readAt-arrival.earliest)
+	return entered
+}
+
+func (l limitedRequest) leaveLimiter(now time.Duration, isSuccess bool) {
+	l.group.FinishRequest(l.startedAt, now, isSuccess)
 }

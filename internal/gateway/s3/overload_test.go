@@ -25,7 +25,7 @@ func fillLimiter(limiter *admission.Limiter) (finishRequests func()) {
 
 func TestPutBeyondTheLimitIsRefusedAndKeepsItsConnection(t *testing.T) {
 	gateway := startGateway(t, Config{})
-	finishRequests := fillLimiter(&gateway.server.puts)
+	finishRequests := fillLimiter(&gateway.server.puts.Limiter)
 
 	socket, body := gateway.dial(), strings.Repeat("a", 2*maxHeaderSize)
 	length := fmt.Sprint("content-length: ", len(body))
@@ -44,7 +44,7 @@ func TestPutBeyondTheLimitIsRefusedAndKeepsItsConnection(t *testing.T) {
 func TestReadBeyondTheLimitIsRefused(t *testing.T) {
 	gateway := startGateway(t, Config{})
 	get := gateway.formatHead(adminKey, "GET", "/tiles/key")
-	finishRequests := fillLimiter(&gateway.server.reads)
+	finishRequests := fillLimiter(&gateway.server.reads.Limiter)
 	checkEqual(t, "get beyond the limit", gateway.sendText(get).outcome, "503 SlowDown")
 	finishRequests()
 	checkEqual(t, "get within the limit", gateway.sendText(get).outcome, "404 NoSuchKey")

@@ -59,7 +59,7 @@ func (d *readDelays) recordLatency(latency time.Duration) {
 func (c *connection) startStoreRead() {
 	r := &c.request
 	if store, canDelay := r.server.store.(delayingStore); canDelay {
-		burstDuration := r.server.readDelays.getBurstDuration(c.socket.clientHash, c.readStartedAt, c.arrival.connectionIdleTime)
+		burstDuration := r.server.readDelays.getBurstDuration(c.socket.clientHash, c.limitedRead.startedAt, c.arrival.connectionIdleTime)
 		store.StartReadWithin(burstDuration, c.readOrigin.AccessKey, r.bucket, r.key, c.isInfoOnly, c.handleResult)
 		return
 	}

@@ -127,7 +127,7 @@ type Server struct {
 	changePages, presentPages *sched.Semaphore
 	connections               resourcePool
 	admissionQueue            admissionQueue
-	puts, reads               admission.Limiter
+	puts, reads               admission.SlideLimiter
 	readDelays                readDelays
 	backlog                   admission.Backlog
 	credentials               credentialSource

@@ -106,8 +106,8 @@ func (r *request) putTile() (err error) {
 	if r.body.algorithm != nil {
 		tile.Attributes.ChecksumAlgorithm, tile.Attributes.Checksum = r.body.algorithm.name, r.body.checksum
 	}
-	startedAt := r.connection.enterLimiter(&r.server.puts)
-	defer func() { r.server.puts.FinishRequest(startedAt, sched.Real{}.Now(), err == nil) }()
+	limited := r.enterLimiter(&r.server.puts)
+	defer func() { limited.leaveLimiter(sched.Real{}.Now(), err == nil) }()
 	info, err := r.server.store.Put(r.connection.ctx, r.bucket, tile)
 	if err != nil {
 		return err
