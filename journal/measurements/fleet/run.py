@@ -4,8 +4,8 @@
 import argparse
 import base64
 import collections
-import gzip
 import json
+import lzma
 import os
 import re
 import resource
@@ -23,6 +23,17 @@ from typing import Any
 ACCESS_KEY, SECRET_KEY = "FLEETTESTACCESSKEY00", "fleet-test-secret-key-0123456789abcdefghi"
 PEAK_SHARE = 1009  # Operations a second for each node.
 LOST_NODE_COUNT = 2
+TCP_COUNTER_NAMES = {
+    "OutSegs",
+    "TCPOrigDataSent",
+    "DelayedACKs",
+    "TCPKeepAlive",
+    "RetransSegs",
+    "TCPTimeouts",
+    "TCPLossProbes",
+    "ActiveOpens",
+    "PassiveOpens",
+}
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("step", choices=["prepare", "measure", "stop"])
@@ -40,7 +51,7 @@ parser.add_argument("--ingest-seconds", type=int, default=125)
 parser.add_argument(
     "--phases",
     default="low:0.05:25:5,half:0.5:115:15,whole:1:45:40,after:0.05:30:0",
-    help="NAME:MULTIPLE_OF_THE_PEAK:SECONDS:GAP_SECONDS,...",
+    help="NAME:MULTIPLE_OF_THE_PEAK:SECONDS:GAP_SECONDS[:FURTHER BENCH ARGUMENTS],...",
 )
 parser.add_argument("--loss", default="half:45", help="PHASE:SECOND at which the last two nodes stop")
 parser.add_argument("--node-setting", default="", help="a further line of node.toml")
@@ -57,6 +68,7 @@ os.environ.update(
 )
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 output_directory.mkdir(parents=True, exist_ok=True)
+bucket_counts: dict[str, float] = collections.defaultdict(float)
 tls_context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
 
 
@@ -72,7 +84,7 @@ def sleep_until(moment: float) -> None:
 
 
 def save_json(name: str, value: object) -> None:
-    (output_directory / f"{name}.json.gz").write_bytes(gzip.compress(json.dumps(value, separators=(",", ":")).encode()))
+    (output_directory / f"{name}.json.xz").write_bytes(lzma.compress(json.dumps(value, separators=(",", ":")).encode()))
 
 
 def run_product(*arguments: object, timeout: float) -> tuple[int, str, str]:
@@ -95,8 +107,9 @@ def get_status() -> dict[str, Any]:
 def build_schedule() -> dict[str, Any]:
     phases, moment = [], options.start_time + options.ingest_seconds
     for text in options.phases.split(","):
-        name, multiple, seconds, gap_seconds = text.split(":")
+        name, multiple, seconds, gap_seconds, *arguments = text.replace(":", " ").split()
         phases.append({"name": name, "multiple": float(multiple), "start": moment, "end": moment + int(seconds)})
+        phases[-1]["arguments"] = arguments
         moment += int(seconds) + int(gap_seconds)
     loss_phase, loss_second = options.loss.split(":")
     loss_time = next((phase["start"] + int(loss_second) for phase in phases if phase["name"] == loss_phase), None)
@@ -172,6 +185,16 @@ ca_file = "{tls_directory}/ca.crt"
     print(f"health is {health} after {time.time() - started_at:.0f} s; the time is {time.time():.0f}")
 
 
+def read_tcp_counters() -> dict[str, int]:
+    lines = (Path("/proc/net/snmp").read_text() + Path("/proc/net/netstat").read_text()).splitlines()
+    return {
+        name: int(value)
+        for names, values in zip(lines[::2], lines[1::2], strict=True)
+        for name, value in zip(names.split(), values.split(), strict=True)
+        if name in TCP_COUNTER_NAMES
+    }
+
+
 def read_machine_sample(process_id: int | None) -> dict[str, Any]:
     sample = {
         "time": round(time.time(), 1),
@@ -187,6 +210,8 @@ def read_machine_sample(process_id: int | None) -> dict[str, Any]:
         if name != "lo" and int(fields[9])
     }
     sample["disk_ms"] = max(int(line.split()[12]) for line in Path("/proc/diskstats").read_text().splitlines())
+    sample["tcp"] = read_tcp_counters()
+    sample["sampler_ticks"] = round(100 * sum(os.times()[:2]))
     try:
         fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
         sample["node"] = [int(fields[11]), int(fields[12]), int(fields[21]) >> 8]  # User ticks, system ticks, MiB.
@@ -210,14 +235,26 @@ def read_metrics() -> dict[str, Any]:
     except OSError as error:
         return {"time": round(time.time(), 1), "error": str(error)[:60]}
     for line in text.splitlines():
-        if (
-            line.startswith(("stripeseal_", "go_goroutines", "process_open_fds"))
-            and not line.endswith(" 0")
-            and "_bucket{" not in line
-        ):
+        if line.startswith(("stripeseal_", "go_goroutines", "process_open_fds")) and not line.endswith(" 0"):
             name, value = line.rsplit(" ", 1)
             totals[re.sub(r'stripeseal_|\w+="|"|-\d+', "", name)] += float(value)
-    return {"time": round(time.time(), 1), **{name: round(value, 2) for name, value in totals.items()}}
+    return {"time": round(time.time(), 1), **compute_histogram_increments(totals)}
+
+
+def compute_histogram_increments(totals: dict[str, float]) -> dict[str, Any]:
+    """Replaces the cumulative histogram buckets by "histograms": each bucket's new samples since the previous call."""
+    result: dict[str, Any] = {"histograms": collections.defaultdict(dict)}
+    lower_counts: dict[str, float] = collections.defaultdict(float)
+    for name, value in totals.items():
+        if not (match := re.fullmatch(r"(.*)_seconds_bucket\{(?:(.*),)?(.*)\}", name)):
+            result[name] = round(value, 2)
+            continue
+        histogram = f"{match[1]}{{{match[2] or ''}}}"
+        count, lower_counts[histogram] = value - lower_counts[histogram], value
+        if increment := int(count - bucket_counts[name]):
+            result["histograms"][histogram][match[3]] = increment
+        bucket_counts[name] = count
+    return result
 
 
 def repeat_until(end_time: float, period: float, function: Callable[[], Any], results: list[Any]) -> threading.Thread:
@@ -239,10 +276,15 @@ def measure_node(schedule: dict[str, Any]) -> None:
         repeat_until(schedule["end"], 2, lambda: read_machine_sample(process_id), samples),
         repeat_until(schedule["end"], 5, read_metrics, metrics),
     ]
+    addresses = [get_address(options.index, 0, "0.0.0.0"), *map(get_address, range(options.nodes))]
+    del addresses[1 + options.index]
+    network_probe = subprocess.Popen(
+        [Path(__file__).with_name("probe_network.py"), str(schedule["end"]), *addresses], stdout=subprocess.PIPE
+    )
     if schedule["loss"] and options.index >= options.nodes - LOST_NODE_COUNT:
         sleep_until(schedule["loss"])
         os.kill(process_id, signal.SIGSTOP)
-    elif options.index % 50 == 7 or options.index < 5:
+    elif options.index % 100 == 7 or options.index < 2:
         sleep_until(schedule["phases"][min(1, len(schedule["phases"]) - 1)]["start"] + 20)
         subprocess.run(
             [
@@ -256,6 +298,7 @@ def measure_node(schedule: dict[str, Any]) -> None:
             ],
             check=False,
         )
+    save_json("network", json.loads(network_probe.communicate()[0]))
     for thread in threads:
         thread.join()
     lines = (data_directory / "node.log").read_text(errors="replace").splitlines()
@@ -432,6 +475,7 @@ def measure_client(schedule: dict[str, Any]) -> None:
                 "10s" if phase["multiple"] > 0.1 else "2s",
                 "--verify",
                 "sample" if phase["multiple"] > 0.1 else "none",
+                *phase["arguments"],
                 timeout=seconds + 70,
             )
     for thread in threads:

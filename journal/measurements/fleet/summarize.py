@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
 """Usage: summarize.py DIRECTORY. Prints the tables of a run; DIRECTORY has one output directory for each machine, whose name ends in its index."""
 
+import bisect
 import collections
-import gzip
+import itertools
 import json
+import lzma
 import re
 import sys
 from pathlib import Path
@@ -13,8 +15,8 @@ root = Path(sys.argv[1])
 
 
 def load_all(name: str) -> dict[int, dict[str, Any]]:
-    paths = {int(re.findall(r"\d+$", path.parent.name)[0]): path for path in root.glob(f"*/{name}.json.gz")}
-    return {index: json.loads(gzip.decompress(path.read_bytes())) for index, path in sorted(paths.items())}
+    paths = {int(re.findall(r"\d+$", path.parent.name)[0]): path for path in root.glob(f"*/{name}.json.xz")}
+    return {index: json.loads(lzma.decompress(path.read_bytes())) for index, path in sorted(paths.items())}
 
 
 def format_spread(values: list[float], digits: int = 0) -> str:
@@ -48,6 +50,8 @@ def compute_usage(samples: list[dict[str, Any]], start: float, end: float) -> di
         "withheld cores": ticks[7],
         "MB/s sent": max(value[0] for value in sent) / 977 / seconds,
         "packets/s sent": max(value[1] for value in sent) / seconds,
+        **{f"TCP {name}/s": (count - first["tcp"][name]) / seconds for name, count in last["tcp"].items()},
+        "sampler cores": (last["sampler_ticks"] - first["sampler_ticks"]) / 100 / seconds,
         "real disk busy": (last["disk_ms"] - first["disk_ms"]) / 1000 / seconds,
     }
     if "node" in first and "node" in last:
@@ -60,6 +64,61 @@ def compute_usage(samples: list[dict[str, Any]], start: float, end: float) -> di
     return usage
 
 
+def format_histogram(counts: dict[str, int]) -> str:
+    """The upper bounds, in ms, of the buckets with the median, the 99th and the 99.9th percentile."""
+    if not (bounds := sorted(counts, key=float)):
+        return "-"
+    sums = list(itertools.accumulate(counts[bound] for bound in bounds))
+    return " / ".join(
+        f"{1000 * float(bounds[bisect.bisect_left(sums, share * sums[-1])]):.4g}" for share in (0.5, 0.99, 0.999)
+    )
+
+
+def print_histograms(start: float, end: float) -> None:
+    totals: dict[str, collections.Counter[str]] = collections.defaultdict(collections.Counter)
+    for node in survivors.values():
+        for sample in [sample for sample in node["metrics"] if start <= sample["time"] <= end + 1][1:]:
+            for name, counts in sample.get("histograms", {}).items():
+                totals[name].update(counts)
+    print("  ms at 50% / 99% / 99.9%:", *(f"{name} {format_histogram(totals[name])};" for name in sorted(totals)))
+
+
+def print_network_probes(start: float, end: float) -> None:
+    probes = [value for network in networks for moment, value in network["round_trips"] if start <= moment <= end]
+    stalls = [[value for moment, value in network["stalls"] if start <= moment <= end] for network in networks]
+    print(
+        "  without the product: UDP round trip in ms at 50% / 99% / 99.9%",
+        format_histogram(collections.Counter(str(value / 1000) for value in probes if value is not None)) + ";",
+        f"lost {probes.count(None)} of {len(probes)};",
+        f"longest stall of a sleeping process, ms {format_spread([max(values, default=0) for values in stalls])};",
+        f"% of the time in stalls {format_spread([sum(values) / 10 / (end - start) for values in stalls], 1)}",
+    )
+
+
+def print_slowest_nodes(start: float, end: float) -> None:
+    """Prints the five nodes whose shard requests waited longest in total."""
+    rows = []
+    for index, node in survivors.items():
+        if (ends := select_ends(node["metrics"], start, end)) and (usage := compute_usage(node["samples"], start, end)):
+            rates = {
+                key: (value - ends[0].get(key, 0)) / ends[2] for key, value in ends[1].items() if "_seconds_" in key
+            }
+            waiting_count = sum(value for key, value in rates.items() if key.startswith("shard_request_seconds_sum"))
+            stages = sorted(((value, key) for key, value in rates.items() if "_sum" in key), reverse=True)[:7]
+            rows.append((waiting_count, index, usage, stages, rates))
+    for waiting_count, index, usage, stages, rates in sorted(rows, reverse=True)[:5]:
+        print(
+            f"    node {index}: {waiting_count:.1f} shard requests in progress; busy {usage['busy cores']:.2f};",
+            f"withheld {usage['withheld cores']:.2f}; packets/s {usage['packets/s sent']:.0f};",
+            *(
+                f"{key.replace('_seconds_sum', '')} {count:.0f}/s of {1000 * value / count:.0f} ms;"
+                for value, key in stages
+                if (count := rates[key.replace("_sum", "_count")])
+            ),
+        )
+
+
+networks = list(load_all("network").values())
 schedule, nodes, clients = next(iter(load_all("schedule").values())), load_all("node"), load_all("client")
 origin, loss_time = schedule["start"], schedule["loss"]
 survivors = {index: node for index, node in nodes.items() if not loss_time or index < schedule["nodes"] - 2}
@@ -176,6 +235,9 @@ for name, start, end in windows:
             if "_total" in key and "bytes" not in key and value > 0.005
         ),
     )
+    print_histograms(start, end)
+    print_network_probes(start, end)
+    print_slowest_nodes(start, end)
 
 print("\n== status")
 for status in clients[schedule["nodes"]]["statuses"]:
