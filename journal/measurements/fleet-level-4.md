@@ -4,5 +4,5 @@
 
 1. **24 machines, dd6750b1.** How many of a node's packets carry no data, and how many are retransmitted? What tail do the machines and links have without the product, which no design can beat?
    Loopback has no such latency, loss or withheld cores.
-2. **24 machines, the first build with metrics for the stages of a read.** Where does a slow viewport wait?
+2. **270 machines, 083243cd, which adds only metrics.** Where does a slow viewport wait? The first run showed no such tail on 24 machines, nor did earlier ones on 100. Above 256 machines the network opens its tunnels on demand.
 3. **24 machines, each later build alternately with 35b706de.** Do the changes serve the peak share through the loss of two?

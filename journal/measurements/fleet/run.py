@@ -268,6 +268,16 @@ def repeat_until(end_time: float, period: float, function: Callable[[], Any], re
     return thread
 
 
+def save_profile(name: str, resource_name: str) -> None:
+    url = f"http://{get_address(options.index, 2, '127.0.0.1')}/debug/pprof/{resource_name}"
+    subprocess.run(["curl", "-s", "-m", "40", "-o", output_directory / name, url], check=False)
+
+
+def save_first_large_heap(samples: list[Any]) -> None:
+    if samples and samples[-1].get("node", [0])[-1] > 1800 and not (output_directory / "heap.prof").exists():
+        save_profile("heap.prof", "heap")
+
+
 def measure_node(schedule: dict[str, Any]) -> None:
     process_id = int((data_directory / "pid").read_text())
     samples: list[Any] = []
@@ -275,6 +285,7 @@ def measure_node(schedule: dict[str, Any]) -> None:
     threads = [
         repeat_until(schedule["end"], 2, lambda: read_machine_sample(process_id), samples),
         repeat_until(schedule["end"], 5, read_metrics, metrics),
+        repeat_until(schedule["end"], 2, lambda: save_first_large_heap(samples), []),
     ]
     addresses = [get_address(options.index, 0, "0.0.0.0"), *map(get_address, range(options.nodes))]
     del addresses[1 + options.index]
@@ -286,18 +297,7 @@ def measure_node(schedule: dict[str, Any]) -> None:
         os.kill(process_id, signal.SIGSTOP)
     elif options.index % 100 == 7 or options.index < 2:
         sleep_until(schedule["phases"][min(1, len(schedule["phases"]) - 1)]["start"] + 20)
-        subprocess.run(
-            [
-                "curl",
-                "-s",
-                "-m",
-                "40",
-                "-o",
-                output_directory / "cpu.prof",
-                f"http://{get_address(options.index, 2, '127.0.0.1')}/debug/pprof/profile?seconds=15",
-            ],
-            check=False,
-        )
+        save_profile("cpu.prof", "profile?seconds=15")
     save_json("network", json.loads(network_probe.communicate()[0]))
     for thread in threads:
         thread.join()

@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
+SHARD_REQUEST_SUMS = ("shard_request_seconds_sum", "read_stage_seconds_sum{total}")
 root = Path(sys.argv[1])
 
 
@@ -48,8 +49,8 @@ def compute_usage(samples: list[dict[str, Any]], start: float, end: float) -> di
     usage = {
         "busy cores": sum(ticks[:3]) + sum(ticks[5:7]),
         "withheld cores": ticks[7],
-        "MB/s sent": max(value[0] for value in sent) / 977 / seconds,
-        "packets/s sent": max(value[1] for value in sent) / seconds,
+        "MB/s sent": max((value[0] for value in sent), default=0) / 977 / seconds,
+        "packets/s sent": max((value[1] for value in sent), default=0) / seconds,
         **{f"TCP {name}/s": (count - first["tcp"][name]) / seconds for name, count in last["tcp"].items()},
         "sampler cores": (last["sampler_ticks"] - first["sampler_ticks"]) / 100 / seconds,
         "real disk busy": (last["disk_ms"] - first["disk_ms"]) / 1000 / seconds,
@@ -103,8 +104,8 @@ def print_slowest_nodes(start: float, end: float) -> None:
             rates = {
                 key: (value - ends[0].get(key, 0)) / ends[2] for key, value in ends[1].items() if "_seconds_" in key
             }
-            waiting_count = sum(value for key, value in rates.items() if key.startswith("shard_request_seconds_sum"))
-            stages = sorted(((value, key) for key, value in rates.items() if "_sum" in key), reverse=True)[:7]
+            waiting_count = sum(value for key, value in rates.items() if key.startswith(SHARD_REQUEST_SUMS))
+            stages = sorted(((value, key) for key, value in rates.items() if "_sum" in key), reverse=True)[:12]
             rows.append((waiting_count, index, usage, stages, rates))
     for waiting_count, index, usage, stages, rates in sorted(rows, reverse=True)[:5]:
         print(
