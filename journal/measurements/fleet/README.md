@@ -11,15 +11,18 @@ run.py measure $common --start-time UNIX_TIME # on all machines, about 30 s from
 summarize.py DIRECTORY                        # over the collected output directories
 ```
 
-Without `--host-prefix`, all run on loopback: debug there first. A node's output has about 30 KB, and up to 140 KB with a profile (every fiftieth node, and the first five).
+Without `--host-prefix`, all run on loopback: debug there first. A node's output has about 50 KB, and more with a profile (every hundredth node, and the first two).
 
 Clients upload their slides by the Go client, and then run `bench peak` through S3 with TLS, open loop and without retries, against ten gateways each. Every answer is checked.
 Nodes are throttled, with a cache of 16 MiB and a repair delay of 15 s. The last two get SIGSTOP, and their gateways get no requests.
 One client runs `status` every 5 s, and every sixth completes a slide each second and waits for its event.
 
-Known gaps, to close before the next run:
+Each node records its metrics with their histograms, its TCP counters (which include the tunnel's own connections) and the sampler's CPU time.
+`probe_network.py` measures, beside the load, what a machine and its links give any program: the round trip of a UDP echo, and the stalls of a sleeping process.
+A phase can have further arguments for `bench`, such as `wave:0.5:40:10:--wave studies`.
 
-- The ingest took up to 119 s, so the default `--ingest-seconds` now leaves more room than the recorded run's 75.
-- No metric has the disks' busy time or seeks, or the stages of a read.
-- Nothing measures the links' own limit, or separates the tunnel's CPU time from the sampler's.
-- No phase has an expiry wave, samplers or feed readers that catch up.
+Known gaps:
+
+- The first two nodes serve twice the requests of the others, since they stand in for the gateways of the last two. They also inherit leaderships from them.
+- Nothing measures the links' bandwidth. The tunnel's CPU time is what remains after the node's and the sampler's.
+- No phase has feed readers that catch up.

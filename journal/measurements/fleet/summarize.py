@@ -233,7 +233,7 @@ for name, start, end in windows:
         *(
             f"{key.replace('_total', '')} {value:.2f} ({max(rates[key]):.0f});"
             for key, value in means.items()
-            if "_total" in key and "bytes" not in key and value > 0.005
+            if "_total" in key and "bytes" not in key and value > (1 if key.startswith("rpc_s") else 0.005)
         ),
     )
     print_histograms(start, end)
