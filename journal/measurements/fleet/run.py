@@ -476,6 +476,7 @@ def measure_client(schedule: dict[str, Any]) -> None:
                 "--verify",
                 "sample" if phase["multiple"] > 0.1 else "none",
                 *phase["arguments"],
+                *(["--cpu-profile", output_directory / "generator.prof"] if client_index == 1 else []),
                 timeout=seconds + 70,
             )
     for thread in threads:

@@ -10,7 +10,8 @@ import (
 func TestConnectionLimitGrowsAtABoundedRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limit := newConnectionLimit(time.Tick(handshakeInterval))
-		var admittedCount atomic.Int64
+		var admittedCount, schedulingDelay atomic.Int64
+		limit.measureDelay = func() time.Duration { return time.Duration(schedulingDelay.Load()) }
 		done := make(chan struct{})
 		for range 2 * maxConnections {
 			go func() {
@@ -29,6 +30,9 @@ func TestConnectionLimitGrowsAtABoundedRate(t *testing.T) {
 		}
 		expectAdmitted(0, initialTLSConnections)
 		expectAdmitted(10*handshakeInterval, initialTLSConnections+10)
+		schedulingDelay.Store(int64(2 * maxSchedulingDelay))
+		expectAdmitted(time.Minute, initialTLSConnections+10)
+		schedulingDelay.Store(0)
 		expectAdmitted(time.Minute, maxConnections)
 		close(done)
 		expectAdmitted(0, 2*maxConnections)
