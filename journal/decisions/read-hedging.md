@@ -57,3 +57,11 @@ With credit alone, such a viewer would wait for the slow node, and L7 forbids th
 - A hedge after two thirds of the delay: 161 ms instead of 186 with 5% stalled, but 422 instead of 369 with 10%, where it used up the credit sooner.
 - Unlimited credit and ten times the memory gave 320 ms with 10% stalled, against 369. A 16+3 decode has 18 sources, and three of them are then stalled in 27% of the cases. No policy helps there.
 - The longer gathering first followed the mean latency alone. After a cold start, the leaders of unpopular slides kept that mean for many seconds, and the p99 of a calm cluster went from 33 to 46 ms. It now also needs a slow latest read.
+- The means first covered all credentials. One whose viewports saturated the disks then lengthened the others' gathering and denied their promotions: their p99 in `TestViewportsGoAheadOfBulkReads` was 95 ms, and is 62 with a mean for each credential.
+- No read-ahead for bytes that were read and evicted within 10 s, as late tiles of a scan are in a backlog. With a mean delay of 1 s before the leader, bytes fell from 5.9 to 4.0, but chunk reads rose by 17%, and the dense sampler of that test lost half of its rate.
+- Holding the responses of single misses for up to 5 ms, until the shard's other misses were ready. On ten local nodes under the peak mix, socket writes for each response fell from 0.63 and 0.60 to 0.55 and 0.53. The transport's reply groups now do that.
+
+## Waiting costs processor time
+
+On the saturated machines, 6% of a node's time went to waiting reads that woke to be classified again. A read whose extents have the highest shape of its own credential now sleeps until they are done.
+Another wakes after half the mean latency of that credential's viewports, if that exceeds 15 ms.

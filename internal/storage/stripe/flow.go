@@ -85,7 +85,7 @@ func (s *store) readPending(reader Reader, reads []TileRead, pending []pendingTi
 	}
 	defer memory.Release(uint64(initial.getID()), int64(weight))
 
-	if delay := s.latencies.getGatherDelay(); len(reads) == 1 && delay >= minGatherDelay {
+	if delay := s.latencies.getGatherDelay(reader.account); len(reads) == 1 && delay >= minGatherDelay {
 		s.startGathered(reader, pending, delay)
 	} else {
 		s.startExtents(planReads(pending, s.claimExtents))
@@ -121,6 +121,6 @@ func (s *store) startExtents(extentReads []extentRead) {
 }
 
 func (s *store) readForFlow(e *extent, layout *segment.Layout, reading flow) {
-	defer func(startedAt time.Duration) { s.latencies.recordFetch(reading.shape, s.Scheduler.Now()-startedAt) }(s.Scheduler.Now())
+	defer func(startedAt time.Duration) { s.latencies.recordFetch(reading, s.Scheduler.Now()-startedAt) }(s.Scheduler.Now())
 	s.readExtent(e, fetchRequest{layout: layout, priority: reading.getPriority(), flow: reading.getID(), cause: device.CauseRead, superseded: &e.done})
 }

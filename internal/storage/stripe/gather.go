@@ -18,8 +18,8 @@ const (
 	gatherDivisor  = 4
 	minGatherDelay = time.Millisecond
 	maxGatherDelay = 8 * time.Millisecond
-	// Only the latency of interactive reads extends the wait beyond maxGatherDelay, so bulk readers cannot.
-	maxInteractiveGatherDelay = 40 * time.Millisecond
+	// Only the latency of a credential's own viewports extends its wait beyond maxGatherDelay, so other readers cannot.
+	maxSlowGatherDelay = 40 * time.Millisecond
 	// browserConnectionCount misses or fewer are only the start of a viewport, and need read-ahead.
 	browserConnectionCount = 6
 	maxGatheredCount       = 256

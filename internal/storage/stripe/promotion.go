@@ -8,7 +8,7 @@ import (
 
 const (
 	// A waiting read is classified again after minPromotionInterval, which exceeds the time of an idle
-	// disk, and then each time its wait has grown by half or by maxPromotionInterval.
+	// disk, or after half of its wait or of a viewport's mean latency, up to maxPromotionInterval.
 	minPromotionInterval = 15 * time.Millisecond
 	maxPromotionInterval = burstPeriod
 	// A promotion repeats a range's bytes. Within one credential, it needs a mean latency of the first read's shape
@@ -23,9 +23,12 @@ const (
 // It returns the last flow of the call.
 func (s *store) promoteWhileWaiting(reader Reader, reads []TileRead, pending []pendingTile) flow {
 	current := pending[0].flow
-	for waited, interval := time.Duration(0), minPromotionInterval; !s.waitForExtents(pending, interval); {
+	for waited := time.Duration(0); ; {
+		interval := s.getPromotionInterval(current, pending, waited)
+		if interval == 0 || s.waitForExtents(pending, interval) {
+			return current
+		}
 		waited += interval
-		interval = min(max(waited/2, minPromotionInterval), maxPromotionInterval)
 		current.shape = max(current.shape, s.classifyReads(reader, reads).shape)
 		promoted := current
 		for index := range pending {
@@ -37,13 +40,32 @@ func (s *store) promoteWhileWaiting(reader Reader, reads []TileRead, pending []p
 			}
 		}
 	}
-	return current
+}
+
+// getPromotionInterval returns the time until a read that has waited is classified again, or 0 if no promotion can follow.
+// A check costs as much as a hit, so an overloaded node must not repeat it for each waiting read as often as an idle one.
+func (s *store) getPromotionInterval(current flow, pending []pendingTile, waited time.Duration) time.Duration {
+	highest, isFinal, isOwn := flow{current.account, shapeViewport}, true, true
+	for index := range pending {
+		for _, part := range pending[index].parts {
+			if !part.extent.done.IsSet() {
+				isFinal, isOwn = isFinal && part.extent.flow == highest, isOwn && part.extent.flow.account == current.account
+			}
+		}
+	}
+	if isFinal {
+		return 0
+	}
+	if isOwn {
+		waited = max(waited, s.latencies.getAccount(current.account).means[shapeViewport])
+	}
+	return min(max(waited/2, minPromotionInterval), maxPromotionInterval)
 }
 
 // isPromotionFaster reports whether a read for promoted would probably overtake the first read of e. It would not
 // if both wait for the network or for processors.
 func (s *store) isPromotionFaster(e *extent, promoted flow) bool {
-	means := s.latencies.getShapeMeans()
+	means := s.latencies.getAccount(promoted.account).means
 	expected := means[promoted.shape]
 	return e.flow.account != promoted.account || 100*means[e.flow.shape] >= slowShapePercent*expected ||
 		100*(s.Scheduler.Now()-e.createdAt.clock) >= lateReadPercent*expected

@@ -3,7 +3,6 @@ package stripe
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/storage/chunkstore"
@@ -13,48 +12,59 @@ const (
 	minHedgeDelay = 60 * time.Millisecond
 	// hedgeLatencyFactor times the mean latency of a priority's reads is its hedge delay.
 	hedgeLatencyFactor = 4
+	accountSlotCount   = 64
 )
+
+// accountLatencies describes the fetches of one credential, which has its own share of each disk.
+type accountLatencies struct {
+	// means is indexed by readShape.
+	means [shapeViewport + 1]time.Duration
+	// lastViewport is the latest sample of shapeViewport. A mean outlasts an overload on a node with few reads.
+	lastViewport time.Duration
+}
 
 // readLatencies has the moving means from which a node derives its waits. The zero value is ready for use.
 type readLatencies struct {
 	mutex sync.Mutex
-	// byPriority is of the chunk reads of clients, and byShape of their fetches.
+	// byPriority is of the chunk reads of clients.
 	byPriority [chunkstore.PriorityBackground]time.Duration
-	byShape    [shapeViewport + 1]time.Duration
-	// lastInteractive is the latest sample of interactive chunk reads. A mean outlasts an overload on a node with few reads.
-	lastInteractive atomic.Int64
+	// byAccount is indexed by a hash. Credentials that collide share their samples.
+	byAccount [accountSlotCount]accountLatencies
 }
 
-func (l *readLatencies) addSample(mean *time.Duration, latency time.Duration) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+func addSample(mean *time.Duration, latency time.Duration) {
 	// The limit keeps one stalled disk from raising the hedge delay of all reads.
 	latency = min(latency, max(minHedgeDelay, hedgeLatencyFactor**mean))
 	*mean += (latency - *mean) / 32
 }
 
 func (l *readLatencies) recordChunkRead(priority chunkstore.Priority, latency time.Duration) {
-	l.addSample(&l.byPriority[priority], latency)
-	if priority == chunkstore.PriorityInteractive {
-		l.lastInteractive.Store(int64(latency))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	addSample(&l.byPriority[priority], latency)
+}
+
+func (l *readLatencies) recordFetch(reading flow, latency time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	own := &l.byAccount[reading.account%accountSlotCount]
+	if addSample(&own.means[reading.shape], latency); reading.shape == shapeViewport {
+		own.lastViewport = latency
 	}
 }
 
-func (l *readLatencies) recordFetch(shape readShape, latency time.Duration) {
-	l.addSample(&l.byShape[shape], latency)
-}
-
-func (l *readLatencies) getShapeMeans() [shapeViewport + 1]time.Duration {
+func (l *readLatencies) getAccount(account uint32) accountLatencies {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.byShape
+	return l.byAccount[account%accountSlotCount]
 }
 
-func (l *readLatencies) getGatherDelay() time.Duration {
+func (l *readLatencies) getGatherDelay(account uint32) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	interactive := min(l.byPriority[chunkstore.PriorityInteractive], time.Duration(l.lastInteractive.Load()))
-	return max(min(slices.Max(l.byPriority[:])/gatherDivisor, maxGatherDelay), min(interactive/gatherDivisor, maxInteractiveGatherDelay))
+	own := &l.byAccount[account%accountSlotCount]
+	return max(min(slices.Max(l.byPriority[:])/gatherDivisor, maxGatherDelay),
+		min(min(own.means[shapeViewport], own.lastViewport)/gatherDivisor, maxSlowGatherDelay))
 }
 
 func (l *readLatencies) getHedgeDelay(priority chunkstore.Priority) time.Duration {
