@@ -71,6 +71,7 @@ type Checkpointer struct {
 	// isMapRequested means that another shard waits for the map.
 	isMapRequested bool
 	refused        refusedRun
+	deadline       runDeadline
 	// peakBlockBytes is the greatest state.IndexTotals.Bytes in this term since the last base.
 	peakBlockBytes int64
 }
@@ -82,14 +83,15 @@ type checkpointPlan struct {
 	tileCount  int64
 	// blockBytes is state.IndexTotals.Bytes, and weight the result of getRecordWeight.
 	blockBytes, weight int64
+	logicalWritten     int64
 	isBase             bool
 	// isOnlyForMap means a run without records, which is written only if the map has changed.
 	isOnlyForMap bool
 	cause        device.Cause
-	// allowance bounds the stored bytes, unless a free waits for the run, which isAwaited means.
-	allowance int64
-	isAwaited bool
-	size      checkpointSize
+	// allowance bounds the stored bytes, unless isAwaited: a free waits for the run, or it is past its deadline.
+	allowance                 int64
+	isAwaited, isPastDeadline bool
+	size                      checkpointSize
 	// maxIncrementBytes is the size above which a run would exceed the quota, so that a base is written instead.
 	maxIncrementBytes int64
 }
@@ -103,6 +105,7 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	observation := c.observe(clusterMap, status)
 	isDue := c.pacer.Observe(observation) || c.isRequested || c.needsBase
 	isOverdue := c.isOverwriteOverdue(status, observation.FreeDelay == 0, clusterMap.Settings.ReclaimTime)
+	backlog := c.getBacklog(status)
 	isRecovered := c.isFirstRunOfGenerationDue()
 	isMapDue := c.observeMap(clusterMap)
 	if !c.runner.canStart(jobCheckpoint) {
@@ -116,9 +119,10 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 		if isRecovered {
 			plan.cause, plan.allowance = device.CauseRepair, math.MaxInt64
 		}
-		// The frees after a split need a base of this shard and of each child. They exceed the allowance only for a purge, on full disks or beyond the space bound.
+		// The frees after a split need a base of this shard and of each child. Before the deadline, they exceed the allowance only for a purge, on full disks or beyond the space bound.
 		mayExceed := observation.FreeDelay == 0 || !c.isNarrowed() || c.retention.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes
-		plan.isAwaited = c.isAwaitedByParent || isOverdue || mayExceed && c.retention.isFreeWaiting()
+		plan.isPastDeadline = backlog.IsPastDeadline()
+		plan.isAwaited = plan.isPastDeadline || c.isAwaitedByParent || isOverdue || mayExceed && c.retention.isFreeWaiting()
 		isDelayed := c.refused.delaysRun(c.term.Now(), c.capacity.getReportedFillPercent(clusterMap), plan.size)
 		if (plan.allowance >= c.requiredBytes || plan.isAwaited) && !isDelayed {
 			c.startRun(plan, nil)
@@ -225,10 +229,10 @@ func (c *Checkpointer) observeMap(clusterMap *clustermap.Map) bool {
 func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause) checkpointPlan {
 	totals := c.state.GetTotals()
 	plan := checkpointPlan{previous: status.Manifest, rangeState: c.state.GetRangeState(), tileCount: totals.CountTileRecords(), cause: cause, allowance: math.MaxInt64}
-	plan.blockBytes, plan.weight = totals.Indexed.Bytes, getRecordWeight(totals)
+	plan.blockBytes, plan.weight, plan.logicalWritten = totals.Indexed.Bytes, getRecordWeight(totals), totals.LogicalWritten
 	previous := plan.previous
 	// The lost entries of an earlier generation may have freed parts of its checkpoint.
-	plan.isBase = c.needsBase || !previous.HasRecords() || !previous.IsOfGeneration(c.term.Number) || previous.Keys != plan.rangeState.Keys
+	plan.isBase = c.needsBase || !previous.HasRecords() || !previous.IsOfGeneration(c.term.Number) || previous.Keys != plan.rangeState.Keys || previous.IsBaseOverdue(plan.weight)
 	clusterMap := c.term.Maps.GetMap()
 	plan.size = c.sizer.estimateSize()
 	plan.maxIncrementBytes = plan.size.getMaxBaseBytes() + c.sizer.getSlackBytes(clusterMap) - plan.size.chainBytes
@@ -264,14 +268,14 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 		c.isRequested, c.needsBase = false, false
 	}
 	run := &checkpointRun{environment: c.environment, checkpointPlan: plan, lastNumber: &c.lastNumber, sealer: c.sealer}
-	clusterMap, sample := c.term.Maps.GetMap(), c.sizer.startSample()
+	clusterMap, sample, startedAt := c.term.Maps.GetMap(), c.sizer.startSample(), c.term.Now()
 	c.runner.start(task{kind: jobCheckpoint, run: run.writeCheckpoint, finish: func(err error) {
 		if run.isBase && (err == nil || errors.Is(err, errOverAllowance)) {
 			c.sizer.finishSample(sample, cmp.Or(run.storedBytes, run.measuredBytes))
 		}
 		if err == nil {
 			c.mapCredentials = clusterMap.Credentials
-			c.recordSuccess(run)
+			c.recordSuccess(run, c.term.Now()-startedAt)
 		} else {
 			c.isRequested, c.needsBase = c.isRequested || wasRequested, c.needsBase || neededBase || errors.Is(err, errUnreadableChain)
 			if errors.Is(err, errOverAllowance) {
@@ -291,7 +295,7 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 	}})
 }
 
-func (c *Checkpointer) recordSuccess(run *checkpointRun) {
+func (c *Checkpointer) recordSuccess(run *checkpointRun, duration time.Duration) {
 	c.mapVersion, c.mapSecretDigest, c.mapCheckAt = run.export.Version, run.export.SecretDigest, c.term.Now()+time.Second
 	c.mapWriteTime, c.mapWaitingSince = 0, 0
 	if run.manifest == nil {
@@ -308,6 +312,7 @@ func (c *Checkpointer) recordSuccess(run *checkpointRun) {
 	if run.storedBytes > run.allowance {
 		c.requiredBytes, c.measuredWeight = run.storedBytes, run.weight
 	}
+	c.deadline.recordRun(run, duration)
 	c.pacer.RecordRun()
 }
 

@@ -90,6 +90,10 @@ func (r *checkpointRun) commitRun(write func() (*checkpoint.Manifest, error)) (e
 		for _, part := range r.parts {
 			operation.Parts = append(operation.Parts, part.record)
 		}
+		// As a debt, such runs would stop compaction for as long as the load lasts, and long after it.
+		if r.isPastDeadline && r.storedBytes > r.allowance {
+			operation.Cause = device.CauseRepair
+		}
 		err = r.term.CommitWithRetry(operation, nil)
 	}
 	for _, part := range r.parts {

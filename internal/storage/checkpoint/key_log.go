@@ -97,6 +97,13 @@ func (l *KeyLog) GetSize() int {
 	return l.size
 }
 
+// HasChangesAfter reports whether the log has every change after index.
+func (l *KeyLog) HasChangesAfter(index uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.floor <= index
+}
+
 // GetChangedBytes returns the size of all keys and values that were ever appended. It never decreases.
 func (l *KeyLog) GetChangedBytes() int64 {
 	l.mutex.Lock()

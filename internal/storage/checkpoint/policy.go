@@ -33,6 +33,8 @@ const (
 	maxRunCount  = 1024
 	// A base is due once the chain has garbageFactor records for each current one, and minGarbageCount more.
 	garbageFactor, minGarbageCount = 3, 1024
+	// With a tombstone for each record, an overdue base adds a 15th to the cost of a steady load's runs.
+	overdueGarbageFactor, overdueRunCount = 32, 4 * maxRunCount
 
 	// A base of smallBaseCount records costs no more than any other run.
 	smallBaseCount = 64
@@ -102,7 +104,7 @@ func (p *Pacer) Observe(o Observation) bool {
 	// A run that its own traffic pays for does not wait for an earlier debt.
 	isPaid := p.recentBytes >= bytesPerCredit || p.credit >= 1 && !p.hasLowTraffic()
 	return waited >= BusyDelay && isPaid || o.Now-p.urgentAt >= QuietDelay && p.credit >= 1-maxDebt || waited >= MaxDelay ||
-		o.VacatedIndex > o.CoveredIndex && waited >= o.FreeDelay || o.KeyLogSize >= MaxKeyLogSize/4
+		o.VacatedIndex > o.CoveredIndex && waited >= o.FreeDelay || o.KeyLogSize >= dueKeyLogSize
 }
 
 // hasLowTraffic is false without any traffic, because the moves of compaction earn no credit of their own.
@@ -152,6 +154,12 @@ func (m *Manifest) IsBaseDue(tileCount int64) bool {
 		return true
 	}
 	return m.CountRecords() > garbageFactor*(tileCount+m.OtherRecordCount)+minGarbageCount || len(m.Runs) >= maxRunCount || tileCount+m.OtherRecordCount <= smallBaseCount
+}
+
+// IsBaseOverdue is IsBaseDue for a base that does not depend on the allowance. It bounds the space of the chain, and the size of
+// each head. weight is the size of the shard's records, in entries.
+func (m *Manifest) IsBaseOverdue(weight int64) bool {
+	return m.CountRecords() > overdueGarbageFactor*(weight+m.OtherRecordCount+minGarbageCount) || len(m.Runs) >= overdueRunCount
 }
 
 // PlanMerge returns the runs that the next one keeps and those that it replaces, and its tier.

@@ -5,7 +5,7 @@
 - **Why it failed:** a second tester, a model, erased all SSDs under the rescan load, and `recover` lost the whole shard (10,600 of 10,600 tiles), where 35b706de lost the last 4 s.
   A run of such records costs more than its tiles earn, so the deficit grows with each write. The overdue overwrite was the only bound on the lag, and the attempt removed it. That is worse than 2.2x.
 - **Also reverted:** the rule that the free of a listing table forces no checkpoint. It removed another bound on the lag (read, not run).
-- **Older, and open:** without overwrites, 35b706de writes no checkpoint under that load either. No fix was tried, and it has no test.
+- **Older, and [fixed](../recovery/budget-starves-checkpoints.md):** without overwrites, 35b706de writes no checkpoint under that load either. That entry proves that it needs at least 2.083x.
 - **Now:** both tests below are expected to fail. The rescans write 2.15x in the simulation, and two of the three random mixes 2.03x and 2.21x.
 - **Next to try:** bound the lag whatever the budget, and make the run cheaper by referring to the attributes in listing tables and trailers.
 

@@ -1,0 +1,58 @@
+package jobs
+
+import (
+	"time"
+
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/storage/checkpoint"
+)
+
+// runDeadline is what a term knows about the wait of its next run. The runner's lock guards it.
+type runDeadline struct {
+	// inheritedIndex is the last urgent change before this term's first observation, which isStarted marks.
+	inheritedIndex uint64
+	isStarted      bool
+	// logicalWritten is state.Totals.LogicalWritten at the start of the last run, or else of the term.
+	logicalWritten   int64
+	unfundedBaseTime time.Duration
+}
+
+func (d *runDeadline) recordRun(run *checkpointRun, duration time.Duration) {
+	d.logicalWritten, d.unfundedBaseTime = run.logicalWritten, 0
+	if run.isBase && run.storedBytes > run.allowance {
+		d.unfundedBaseTime = duration
+	}
+}
+
+// getBacklog follows checkpoint.Pacer.Observe. The caller holds the runner's lock.
+func (c *Checkpointer) getBacklog(status state.CheckpointStatus) checkpoint.Backlog {
+	logicalWritten, keyLog := c.state.GetTotals().LogicalWritten, c.state.GetKeyLog()
+	if !c.deadline.isStarted {
+		c.deadline = runDeadline{inheritedIndex: status.UrgentIndex, isStarted: true, logicalWritten: logicalWritten}
+	}
+	backlog := checkpoint.Backlog{
+		IsIncrement: c.state.GetRangeState().Depth == 0, WrittenBytes: logicalWritten - c.deadline.logicalWritten, KeyLogSize: keyLog.GetSize(),
+		ChainBytes: c.state.GetSegments().GetTotals().CheckpointBytes, UnfundedBaseTime: c.deadline.unfundedBaseTime,
+	}
+	if status.Manifest.HasRecords() {
+		backlog.IsIncrement = !c.isNarrowed() && keyLog.HasChangesAfter(status.Manifest.Index)
+	}
+	switch coveredIndex := c.retention.getCheckpointedIndex(); {
+	case status.UrgentIndex <= coveredIndex:
+	case c.deadline.inheritedIndex <= coveredIndex:
+		backlog.Lag = c.getLag()
+	default:
+		backlog.Lag = max(c.getLag(), c.getInheritedLag(status.Manifest))
+	}
+	return backlog
+}
+
+// getInheritedLag bounds the age of the changes of earlier terms, whose seals have no stored time. Without a
+// checkpoint it is the uptime of the replica.
+func (c *Checkpointer) getInheritedLag(manifest *checkpoint.Manifest) time.Duration {
+	if !manifest.HasRecords() {
+		return c.term.Now() - c.state.GetSegments().GetLoadTime()
+	}
+	now, _ := c.term.Clock.Read()
+	return getTimeSince(manifest.Time, now.Timestamp)
+}
