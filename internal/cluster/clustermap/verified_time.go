@@ -2,7 +2,7 @@ package clustermap
 
 import "time"
 
-// VerifiedTime is the stored state of the verified time, which package clock owns. It needs Level3.
+// VerifiedTime is the stored state of the verified time, which package clock owns. It is optional below Level3.
 type VerifiedTime struct {
 	// Epoch is the map version of the last confirmation by an operator, or 0.
 	Epoch uint64 `json:"epoch,omitempty"`

@@ -66,7 +66,7 @@ type delta struct {
 	Shards      []shardRecord       `json:"shards,omitempty"`
 	Access      *accessRecord       `json:"access,omitempty"`
 	BucketPages []bucketPage        `json:"bucket_pages,omitempty"`
-	// VerifiedTime needs feature level 3.
+	// VerifiedTime is optional below feature level 3.
 	VerifiedTime clustermap.VerifiedTime `json:"verified_time,omitzero"`
 	// changesSettings marks a planned change of Settings or VerifiedTime, which have no record.
 	changesSettings bool

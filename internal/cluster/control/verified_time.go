@@ -11,10 +11,10 @@ import (
 // SetClock must precede the creation of the node's replicas.
 func (a *Agent) SetClock(clusterClock *clock.Clock) { a.clock = clusterClock }
 
-// planTimeSave stores the verified time for the next cold start.
+// planTimeSave stores the verified time for the next cold start. Version 2.1 ignores it, and drops it as the leader.
 func (l *leader) planTimeSave(current *state) (command, error) {
 	record, isDue := l.group.agent.clock.PlanSave(current.VerifiedTime)
-	if !isDue || !current.HasLevel(clustermap.Level3) {
+	if !isDue {
 		return command{}, nil
 	}
 	changes := current.newDelta()
@@ -22,7 +22,7 @@ func (l *leader) planTimeSave(current *state) (command, error) {
 	return command{Delta: changes}, nil
 }
 
-// confirmTime sets the verified time to the cluster time. Below level 3 the map only supplies the number of the epoch.
+// confirmTime sets the verified time to the cluster time. Below level 3 it adds no skip, which a leader of version 2.1 would drop.
 func (l *leader) confirmTime(request *AdminRequest) error {
 	clusterClock := l.group.agent.clock
 	now, err := clusterClock.CheckConfirmation(request.Time)
@@ -41,9 +41,8 @@ func (l *leader) confirmTime(request *AdminRequest) error {
 		// The epoch directly after the stored one is that of a cold start.
 		epoch := max(changes.Version, current.VerifiedTime.Epoch+2)
 		confirmed = clusterClock.PlanConfirmation(current.VerifiedTime, epoch, getTime(), request.IsElapsed)
-		if current.HasLevel(clustermap.Level3) {
-			changes.VerifiedTime = confirmed
-		} else if len(confirmed.Skips) > 0 {
+		changes.VerifiedTime = confirmed
+		if !current.HasLevel(clustermap.Level3) && len(confirmed.Skips) > 0 && !request.IsElapsed {
 			return nil, newInvalidError("until `stripeseal upgrade finalize`, a later time can be confirmed only with --count-as-age")
 		}
 		return changes, nil

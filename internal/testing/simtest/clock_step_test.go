@@ -19,7 +19,7 @@ var confirmCommandPattern = regexp.MustCompile("`stripeseal time confirm (.+)`")
 
 // stepManyClocks steps three or all wall clocks, as a wrong time server does, until the fault is undone.
 func (n *round) stepManyClocks(*simcluster.Machine) {
-	// Below level 3, a power loss would erase the verified time.
+	// Before its first save, a power loss would erase the verified time.
 	for _, machine := range n.Machines {
 		if machine.Node != nil && machine.Node.Agent.GetMap().VerifiedTime.Time.IsZero() {
 			return
@@ -151,7 +151,16 @@ func TestManySmallClockStepsExpireNoTile(t *testing.T) {
 
 func TestClockStepAcrossAShutdownExpiresNothing(t *testing.T) {
 	t.Parallel()
-	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+	checkClockStepAcrossAShutdown(t, clustermap.Settings{})
+}
+
+func TestClockStepAcrossAShutdownExpiresNothingAtLevel2(t *testing.T) {
+	t.Parallel()
+	checkClockStepAcrossAShutdown(t, clustermap.Settings{Level: clustermap.Level2})
+}
+
+func checkClockStepAcrossAShutdown(t *testing.T, settings clustermap.Settings) {
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: settings}, func(r *trial) {
 		r.setDistantLifecycleRules()
 		uploadID, err := r.observer.client.CreateUpload(background, simcluster.Bucket, "large", client.Attributes{})
 		r.Require(err)
@@ -199,6 +208,9 @@ func TestTimeIsConfirmedAtLevel2(t *testing.T) {
 			r.Sleep(20 * time.Second)
 			r.putSlide(fmt.Sprint("slide", offset), 3)
 			r.requireTileCount(3)
+			if r.restartWithClockOffset(offset); r.GetStatus().IsExpiryPaused {
+				r.Fatalf("the confirmation has not survived a restart")
+			}
 		}
 	})
 }
