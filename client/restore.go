@@ -32,8 +32,8 @@ type RestoreChange = protocol.RestoreChange
 // RetainedSlide sums up the deleted and overwritten tiles of a slide or another directory that can be restored.
 type RetainedSlide = protocol.RetainedSlide
 
-// Restore returns the selected keys to their state at asOf, which must be within the bucket's undelete period. It needs
-// the verb admin, and a leader in every shard. It is not atomic: after an error, at least the counted keys have changed,
+// Restore returns the selected keys to their state at asOf, which must be within the bucket's undelete period, or have been
+// when a legal hold on all those keys was set. It needs the verb admin, and a leader in every shard. It is not atomic: after an error, at least the counted keys have changed,
 // and it can be called again. A restore to a time before the call undoes it. A key that cannot get its past state stays as
 // it is, which is no error, so check RestoreCounts.HasFailures.
 func (c *Client) Restore(ctx context.Context, bucket string, selection Selection, asOf time.Time) (RestoreCounts, error) {
@@ -148,7 +148,8 @@ func (r *restoreRun) differsBesideMarker(ctx context.Context, bucket, slide stri
 	_, err = r.client.PlanRestore(ctx, bucket, Selection{Prefix: slide, IsPartial: true}, time.UnixMilli(r.arguments.AsOf), func(change RestoreChange) {
 		differs = differs || change.Key != slide+tile.CompletionMarker
 	})
-	if errors.Is(err, ErrDenied) {
+	// ErrInvalid means that a legal hold keeps the versions of only the selected part.
+	if errors.Is(err, ErrDenied) || errors.Is(err, ErrInvalid) {
 		return true, nil
 	}
 	return differs, err
@@ -167,10 +168,15 @@ func (r *restoreRun) lacksImagePart(ctx context.Context, bucket string, selectio
 		// A credential for only the directory cannot examine the descriptor.
 		if errors.Is(err, ErrDenied) {
 			return false, nil
+		} else if errors.Is(err, ErrInvalid) {
+			return true, nil // A legal hold keeps the versions of only the directory.
 		}
 		return plan.counts.HasFailures() || plan.counts.RestoredCount > 0, err
 	} else if tile.IsZarrDirectory(slide) && (counts.MayLackPurgedTiles || !isSelected) {
 		err = r.client.visitSelection(ctx, bucket, Selection{Prefix: slide}, plan.newSliceVisitor(plan.arguments))
+		if errors.Is(err, ErrInvalid) {
+			return true, nil
+		}
 	}
 	return plan.counts.MayLackPurgedTiles, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -203,6 +204,10 @@ func (c *restoreCommand) printRetained(ctx context.Context, connection *client.C
 		}
 	}
 	fmt.Fprintln(table, "Each line is one change. Take the time from the mistake's line: a restore also undoes everything that was written after it.")
-	fmt.Fprintf(table, "The bucket can be restored as of any time from %s on.\n", formatRestoreTime(policy.GetRestorableStart(time.Now())))
+	start := policy.GetRestorableStart(time.Now())
+	fmt.Fprintf(table, "The bucket can be restored as of any time from %s on.\n", formatRestoreTime(start))
+	if slices.ContainsFunc(slides, func(slide client.RetainedSlide) bool { return slide.FirstChangeAt < start.UnixMilli() }) {
+		fmt.Fprintln(table, "An earlier change can be undone only under a legal hold, with a --prefix that is within that hold.")
+	}
 	return table.Flush()
 }

@@ -20,9 +20,16 @@ func (l *leader) listRetained(sender caller, request *protocol.SelectionSlice) (
 	}
 	now, _ := l.term.Clock.Read()
 	restorableStart := sender.clusterMap.Buckets[request.Bucket].Policy.GetRestorableStart(now.LikelyTime).UnixMilli()
+	isRestorable := func(version *tileindex.Record) bool {
+		if version.Version.MayFollow(restorableStart) {
+			return true
+		}
+		heldStart, isHeld := sender.clusterMap.LegalHolds.FindKeyRestorableStart(version.Key.GetTileKey().Split())
+		return isHeld && version.Version.MayFollow(heldStart)
+	}
 	response := &protocol.RetainedResponse{}
 	addTile := func(version, next *tileindex.Record, writtenAt int64) {
-		if version.Version.Kind != tileindex.VersionTile || !version.Version.MayFollow(restorableStart) {
+		if version.Version.Kind != tileindex.VersionTile || !isRestorable(version) {
 			return
 		}
 		_, directory := version.Key.GetTileKey().GetLocality().Split()

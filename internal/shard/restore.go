@@ -170,6 +170,8 @@ func (w restorer) checkRestorable(sender caller, request *protocol.RestoreReques
 	policy, asOf := holds.GetPolicy(request.Slice.Bucket), time.UnixMilli(request.AsOf)
 	if policy.PendingVersion != 0 {
 		return nil, protocol.NewError(protocol.StatusUnavailable, "the undelete period starts only once every shard has confirmed it")
+	} else if w.isKeptByHold(&request.Slice, asOf) && !asOf.After(now.LikelyTime) {
+		return holds, nil
 	} else if err := policy.CheckRestorable(asOf, now.LikelyTime); err != nil && now.DateError == 0 {
 		return nil, protocol.NewError(protocol.StatusInvalid, "%v", err)
 	} else if err != nil || asOf.Before(policy.GetRestorableStart(now.Timestamp)) {
@@ -177,6 +179,12 @@ func (w restorer) checkRestorable(sender caller, request *protocol.RestoreReques
 			max(now.Timestamp.Sub(now.LikelyTime), now.DateError))
 	}
 	return holds, nil
+}
+
+// isKeptByHold reads the latest map, because a sweep may have seen a release since the request has arrived.
+func (w restorer) isKeptByHold(slice *protocol.SelectionSlice, asOf time.Time) bool {
+	start, isHeld := w.term.Maps.GetMap().LegalHolds.FindRestorableStart(slice.Bucket, slice.GetSelection())
+	return isHeld && asOf.UnixMilli() >= start
 }
 
 func addChange(response *protocol.RestoreResponse, step *restoreStep, action protocol.RestoreAction, isListed bool) {

@@ -14,6 +14,8 @@ type DeletionPolicy struct {
 	UndeletePeriod time.Duration `json:"undelete_period,omitempty"`
 	// UndeleteStart is the Unix milliseconds from which all changes were kept when UndeletePeriod was last raised.
 	UndeleteStart int64 `json:"undelete_start,omitempty"`
+	// UndeleteEnabledAt is UndeleteStart when UndeletePeriod was last raised from 0, or 0. It needs Level4.
+	UndeleteEnabledAt int64 `json:"undelete_enabled_at,omitempty"`
 	// PendingVersion is 0, unless UndeleteStart is too early because some shard may not enforce that map version yet. It needs Level4.
 	PendingVersion uint64 `json:"pending_version,omitempty"`
 	// Retention is the age below which a tile can be neither deleted nor overwritten.

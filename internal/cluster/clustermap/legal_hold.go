@@ -26,6 +26,8 @@ type LegalHold struct {
 	SetBy   string    `json:"set_by,omitempty"`
 	SetAt   time.Time `json:"set_at,omitzero"`
 	Version uint64    `json:"version,omitempty"`
+	// RestorableFrom, unless 0, is the earliest Unix milliseconds to which the keys could be restored when the hold was set. It needs Level4.
+	RestorableFrom int64 `json:"restorable_from,omitempty"`
 }
 
 // Expand returns the held keys as single keys and key prefixes.

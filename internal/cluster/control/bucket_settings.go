@@ -31,10 +31,12 @@ func planBucketSettings(current *state, request *protocol.BucketRequest, now tim
 	if bucket.Policy.UndeletePeriod > previous.UndeletePeriod {
 		bucket.Policy.UndeleteStart = previous.GetRestorableStart(now).UnixMilli()
 	} else if bucket.Policy.UndeletePeriod == 0 {
-		bucket.Policy.UndeleteStart, bucket.Policy.PendingVersion = 0, 0
+		bucket.Policy.UndeleteStart, bucket.Policy.UndeleteEnabledAt, bucket.Policy.PendingVersion = 0, 0, 0
 	}
-	if previous.UndeletePeriod == 0 && bucket.Policy.UndeletePeriod > 0 && request.StartsUndelete && current.HasLevel(clustermap.Level4) {
-		bucket.Policy.PendingVersion = current.newDelta().Version
+	if previous.UndeletePeriod == 0 && bucket.Policy.UndeletePeriod > 0 && current.HasLevel(clustermap.Level4) {
+		if bucket.Policy.UndeleteEnabledAt = bucket.Policy.UndeleteStart; request.StartsUndelete {
+			bucket.Policy.PendingVersion = current.newDelta().Version
+		}
 	}
 	return planPolicyChange(current, name, bucket)
 }
@@ -46,6 +48,7 @@ func planUndeleteStart(current *state, request *protocol.BucketRequest, now time
 		return planBucketRecords(current, nil)
 	}
 	bucket.Policy.UndeleteStart, bucket.Policy.PendingVersion = max(bucket.Policy.UndeleteStart, now.UnixMilli()), 0
+	bucket.Policy.UndeleteEnabledAt = bucket.Policy.UndeleteStart
 	return planPolicyChange(current, request.Name, bucket)
 }
 
@@ -61,11 +64,14 @@ func planPolicyChange(current *state, name string, bucket clustermap.Bucket) (*d
 
 // readBucketTime returns the time of request. The start of an undelete period must not depend on this node's clock.
 func (l *leader) readBucketTime(current *state, request *protocol.BucketRequest) (time.Time, error) {
-	if request.Settings.UndeletePeriod == nil && request.Action != protocol.BucketStartUndelete {
-		return l.config.Scheduler.WallTime(), nil
-	}
 	now, isAgreed := l.group.agent.clock.Read()
-	if !isAgreed {
+	switch {
+	case request.Action == protocol.BucketSetLegalHolds:
+		// No version has expired by a later time, and a hold must not wait for an agreement.
+		return now.Timestamp, nil
+	case request.Settings.UndeletePeriod == nil && request.Action != protocol.BucketStartUndelete:
+		return l.config.Scheduler.WallTime(), nil
+	case !isAgreed:
 		return time.Time{}, protocol.NewError(protocol.StatusUnavailable, "%v", clock.ErrNoAgreement)
 	}
 	// No version has expired by a later time than the verified one, so a step of the clocks must not cost a raised period more.

@@ -62,6 +62,7 @@ func planLegalHolds(current *state, request *protocol.BucketRequest, now time.Ti
 		}
 		hold.Bucket, hold.SetAt, hold.Version = request.Name, now.UTC().Truncate(time.Second), current.newDelta().Version
 		hold.Name, hold.Reason = strings.TrimSpace(hold.Name), strings.TrimSpace(hold.Reason)
+		hold.RestorableFrom = findRestorableFrom(current, &hold, now)
 		index := clustermap.GetBucketPage(hold.Bucket + "/" + hold.Prefix)
 		holds, isCopied := changed[index]
 		if !isCopied {
@@ -72,7 +73,7 @@ func planLegalHolds(current *state, request *protocol.BucketRequest, now time.Ti
 		case isSet && !exists:
 			holds = slices.Insert(holds, position, hold)
 		case isSet:
-			holds[position].Version = hold.Version
+			holds[position].Version, holds[position].RestorableFrom = hold.Version, hold.RestorableFrom
 		case !exists:
 			return nil, newInvalidError("there is no legal hold %s", hold.Describe())
 		case holds[position].Version > request.KnownVersion:
@@ -84,6 +85,19 @@ func planLegalHolds(current *state, request *protocol.BucketRequest, now time.Ti
 		changed[index] = holds
 	}
 	return planHoldPages(current, changed)
+}
+
+// findRestorableFrom returns the clustermap.LegalHold.RestorableFrom of a hold that is set at now.
+func findRestorableFrom(current *state, hold *clustermap.LegalHold, now time.Time) int64 {
+	policy := current.Buckets[hold.Bucket].Policy
+	if policy.UndeletePeriod == 0 || !current.HasLevel(clustermap.Level4) {
+		return 0
+	}
+	start := policy.GetRestorableStart(now).UnixMilli()
+	if heldStart, isHeld := current.LegalHolds.FindRestorableStart(hold.Bucket, tile.Selection{Prefix: hold.Prefix, IsPartial: hold.IsPartial}); isHeld {
+		start = min(start, heldStart)
+	}
+	return max(start, 1)
 }
 
 // planHoldPages replaces the holds of the pages in changed.

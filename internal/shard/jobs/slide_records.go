@@ -145,10 +145,12 @@ func (m *slideMaintainer) planSweep(retention time.Duration) (*tileindex.SlideMa
 
 // isRestorable reports whether a restore may need the tileindex.CompletionHistory of a tombstone.
 func (m *slideMaintainer) isRestorable(slide *tileindex.Slide, now clock.ExpiryTime) bool {
-	bucket, _ := slide.Locality.Split()
-	policy := m.term.Maps.GetMap().Buckets[bucket].Policy
+	bucket, directory := slide.Locality.Split()
+	clusterMap := m.term.Maps.GetMap()
+	policy := clusterMap.Buckets[bucket].Policy
 	return len(slide.CompletionHistory.Periods) > 0 && m.state.GetRange().Overlaps(tileindex.GetLocalityRange(slide.Locality)) &&
-		policy.IsRetained(slide.ChangedAt, now.GetCutoff(policy.UndeletePeriod))
+		(policy.IsRetained(slide.ChangedAt, now.GetCutoff(policy.UndeletePeriod)) ||
+			clusterMap.LegalHolds.KeepsVersions(bucket, directory, directory+"\xff", slide.ChangedAt))
 }
 
 func (m *slideMaintainer) finishSweep() {

@@ -127,6 +127,14 @@ func (x *versionExpirer) isRetained(sweep *versionSweep, bucket string, latestAt
 	return true
 }
 
+// isExpired reports whether sweep removes a version of the tiles from firstKey through lastKey.
+func (x *versionExpirer) isExpired(sweep *versionSweep, firstKey, lastKey tile.RoutingKey, version *tileindex.Version) bool {
+	bucket, first := firstKey.Split()
+	_, last := lastKey.Split()
+	return !x.isRetained(sweep, bucket, version.LatestAt) &&
+		!(sweep.clusterMap.HasLevel(clustermap.Level4) && sweep.clusterMap.LegalHolds.KeepsVersions(bucket, first, last, version.LatestAt))
+}
+
 func (x *versionExpirer) advanceSweep(sweep *versionSweep) (err error) {
 	if sweep.clusterMap == nil {
 		sweep.now, err = x.term.Clock.ReadExpiryTime(x.term.GetStartedAt(), sequencer.AdmissionTimeout)
@@ -145,23 +153,25 @@ func (x *versionExpirer) advanceSweep(sweep *versionSweep) (err error) {
 			}
 		}
 		// A restore checks its time after it has read the limits, so their removal needs no lock.
-		if err := x.removeRestoreLimits(func(bucket string, latestAt int64) bool { return x.isRetained(sweep, bucket, latestAt) }); err != nil {
+		if err := x.removeRestoreLimits(func(bucket string, latestAt int64) bool {
+			return x.isRetained(sweep, bucket, latestAt) || sweep.clusterMap.LegalHolds.KeepsRestoreLimit(bucket, latestAt)
+		}); err != nil {
 			return err
 		}
-	}
-	isExpired := func(key tile.RoutingKey, version *tileindex.Version) (bool, tile.RoutingKey) {
-		bucket, _ := key.GetTileKey().Split()
-		return !x.isRetained(sweep, bucket, version.LatestAt), ""
 	}
 	var keys []tile.RoutingKey
 	var next tile.RoutingKey
 	var removal state.Operation
 	cost := 1
 	if sweep.isAtBlocks {
-		keys, next, err = selectRetainedBlocks(x.term.Index, sweep.from, isExpired)
+		keys, next, err = selectRetainedBlocks(x.term.Index, sweep.from, func(block *tileindex.Block) bool {
+			return x.isExpired(sweep, block.FirstKey, block.LastKey, &block.Version)
+		})
 		removal, cost = &state.RemoveBlocksOperation{Keys: keys, Time: sweep.now.Now.UnixMilli()}, BlockDeleteCost
 	} else {
-		keys, next, err = selectVersions(x.term.Index, sweep.from, isExpired)
+		keys, next, err = selectVersions(x.term.Index, sweep.from, func(key tile.RoutingKey, version *tileindex.Version) (bool, tile.RoutingKey) {
+			return x.isExpired(sweep, key.GetTileKey(), key.GetTileKey(), version), ""
+		})
 		removal = &state.RemoveVersionsOperation{Keys: keys, Time: sweep.now.Now.UnixMilli()}
 	}
 	if err == nil && len(keys) > 0 {
@@ -221,8 +231,8 @@ func selectVersions(index tileindex.Index, start tile.RoutingKey, selector versi
 	return keys, next, err
 }
 
-// selectRetainedBlocks is selectVersions for one state.RemoveBlocksOperation. selector takes the key of a block.
-func selectRetainedBlocks(index tileindex.Index, start tile.RoutingKey, selector versionSelector) (keys []tile.RoutingKey, next tile.RoutingKey, err error) {
+// selectRetainedBlocks is selectVersions for one state.RemoveBlocksOperation.
+func selectRetainedBlocks(index tileindex.Index, start tile.RoutingKey, isSelected func(*tileindex.Block) bool) (keys []tile.RoutingKey, next tile.RoutingKey, err error) {
 	err = index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
 		reader.IgnoreIndexedTiles()
 		visitCount := 0
@@ -231,7 +241,7 @@ func selectRetainedBlocks(index tileindex.Index, start tile.RoutingKey, selector
 				next = block.LastKey
 				return
 			}
-			if isSelected, _ := selector(block.GetKey(), &block.Version); isSelected && !hasEarlierAlias(reader, block) {
+			if isSelected(block) && !hasEarlierAlias(reader, block) {
 				keys = append(keys, block.GetKey())
 			}
 		}

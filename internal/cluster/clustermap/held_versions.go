@@ -1,0 +1,65 @@
+package clustermap
+
+import (
+	"slices"
+	"time"
+
+	"stripeseal/internal/base/tile"
+)
+
+// A legal hold stops the undelete period of its keys: whatever could be restored when it was set stays restorable.
+
+// maxHoldDelay bounds the time by which a change before a hold can be dated after LegalHold.SetAt.
+const maxHoldDelay = 24 * time.Hour
+
+// getRestorableStart returns the Unix milliseconds from which the keys of hold have all their versions, or false if hold keeps none.
+func (h *LegalHolds) getRestorableStart(hold *LegalHold) (start int64, isKept bool) {
+	policy := h.GetPolicy(hold.Bucket)
+	return max(hold.RestorableFrom, policy.UndeleteEnabledAt), hold.RestorableFrom != 0 && policy.UndeletePeriod > 0
+}
+
+// FindRestorableStart returns the earliest Unix milliseconds to which a single hold lets all of selection be restored.
+func (h *LegalHolds) FindRestorableStart(bucket string, selection tile.Selection) (start int64, isFound bool) {
+	keys, prefixes := selection.Expand()
+	return h.findEarliestStart(bucket, selection.Prefix, func(held tile.Selection) bool {
+		return !slices.ContainsFunc(keys, func(key string) bool { return !held.Contains(key) }) &&
+			!slices.ContainsFunc(prefixes, func(prefix string) bool { return !held.ContainsPrefix(prefix) })
+	})
+}
+
+// FindKeyRestorableStart is FindRestorableStart for one key.
+func (h *LegalHolds) FindKeyRestorableStart(bucket, key string) (start int64, isFound bool) {
+	return h.findEarliestStart(bucket, key, func(held tile.Selection) bool { return held.Contains(key) })
+}
+
+// findEarliestStart examines the holds whose Prefix starts name.
+func (h *LegalHolds) findEarliestStart(bucket, name string, isCovered func(held tile.Selection) bool) (start int64, isFound bool) {
+	all := h.List()
+	for length := range len(name) + 1 {
+		index, _ := slices.BinarySearchFunc(all, LegalHold{Bucket: bucket, Prefix: name[:length]}, CompareLegalHolds)
+		for ; index < len(all) && all[index].Bucket == bucket && all[index].Prefix == name[:length]; index++ {
+			from, isKept := h.getRestorableStart(&all[index])
+			if isKept && (!isFound || from < start) && isCovered(tile.Selection{Prefix: all[index].Prefix, IsPartial: all[index].IsPartial}) {
+				start, isFound = from, true
+			}
+		}
+	}
+	return start, isFound
+}
+
+// KeepsVersions reports whether a hold keeps the versions of a key from firstKey through lastKey, whose change was up to the Unix
+// milliseconds latestAt.
+func (h *LegalHolds) KeepsVersions(bucket, firstKey, lastKey string, latestAt int64) bool {
+	containing, next := h.findNeighbors(bucket, firstKey)
+	policy := h.GetPolicy(bucket)
+	return (containing != nil || next != nil && next.start <= lastKey) && policy.UndeletePeriod > 0 && latestAt >= policy.UndeleteEnabledAt
+}
+
+// KeepsRestoreLimit reports whether the restore of a held key may need the limit of a purge or a salvage, whose times are up to the
+// Unix milliseconds latestAt. A limit has only hashes of its keys, so each hold of bucket counts.
+func (h *LegalHolds) KeepsRestoreLimit(bucket string, latestAt int64) bool {
+	return slices.ContainsFunc(h.List(), func(hold LegalHold) bool {
+		start, isKept := h.getRestorableStart(&hold)
+		return isKept && hold.Bucket == bucket && latestAt >= start && latestAt <= hold.SetAt.Add(maxHoldDelay).UnixMilli()
+	})
+}
