@@ -15,7 +15,7 @@ func (w *tileWriter) fencePrefix(sender caller, request *protocol.FencePrefixReq
 	if err != nil {
 		return nil, err
 	}
-	if request.RangeEnd != sender.keys.End {
+	if request.RangeEnd != sender.keys.End && request.RangeEnd != sender.maskBoundary(sender.keys.End) {
 		return nil, codec.ErrWrongShard
 	}
 	localities := make([]tile.RoutingKey, len(request.LocalityPrefixes))

@@ -216,10 +216,24 @@ func validateBucket(bucket string) error {
 
 // checkAccess checks that the caller may apply verb to key, and that this shard holds routingKey.
 func (c caller) checkAccess(verb clustermap.Verb, bucket, key string, routingKey tile.RoutingKey) error {
-	if err := c.checkRouting(bucket, routingKey); err != nil {
-		return err
+	return chooseRefusal(c.checkRouting(bucket, routingKey), c.authorize(verb, bucket, key))
+}
+
+// chooseRefusal prefers a denial to codec.ErrWrongShard, because a client's map cannot route the keys outside its scope.
+func chooseRefusal(routingError, denial error) error {
+	if routingError == nil || denial != nil && errors.Is(routingError, codec.ErrWrongShard) {
+		return denial
 	}
-	return c.authorize(verb, bucket, key)
+	return routingError
+}
+
+// maskBoundary returns boundary as the caller's map has it from clustermap.Level4 on.
+func (c caller) maskBoundary(boundary tile.RoutingKey) tile.RoutingKey {
+	if c.accessKey == "" {
+		return boundary
+	}
+	credential := c.clusterMap.Credentials[c.accessKey]
+	return credential.MaskBoundary(boundary)
 }
 
 func (c caller) checkRouting(bucket string, routingKey tile.RoutingKey) error {

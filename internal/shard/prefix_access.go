@@ -8,8 +8,12 @@ import (
 
 // checkPrefixAccess is checkAccess for every key that starts with prefix.
 func (c caller) checkPrefixAccess(verb clustermap.Verb, bucket, prefix string, routingKey tile.RoutingKey) error {
-	if err := c.checkRouting(bucket, routingKey); err != nil || c.accessKey == "" {
-		return err
+	return chooseRefusal(c.checkRouting(bucket, routingKey), c.authorizePrefix(verb, bucket, prefix))
+}
+
+func (c caller) authorizePrefix(verb clustermap.Verb, bucket, prefix string) error {
+	if c.accessKey == "" {
+		return nil
 	}
 	if credential := c.clusterMap.Credentials[c.accessKey]; credential.AllowsPrefix(verb, bucket, prefix) {
 		return nil

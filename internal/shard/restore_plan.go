@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/transport/protocol"
 )
@@ -27,22 +28,38 @@ type selectionScan struct {
 	// keys is the part of the slice that the response covers. A limit lowers its end.
 	keys     tile.Range
 	sliceEnd tile.RoutingKey
+	// The sender's map has visibleEnd in place of shardEnd.
+	shardEnd, visibleEnd tile.RoutingKey
 }
 
 // newSelectionScan checks that sender is an administrator of all selected keys.
 func newSelectionScan(sender caller, slice *protocol.SelectionSlice) (*selectionScan, error) {
 	scan := &selectionScan{bucket: slice.Bucket, selection: slice.GetSelection(), sliceEnd: slice.End}
 	scan.keys = tile.Range{Start: slice.Start, End: slice.End}
-	if tile.IsInternalBucket(slice.Bucket) || len(slice.Prefix) > tile.MaxKeyLength || !scan.keys.Contains(slice.Start) {
+	// A range is empty in the sender's map if both of its boundaries are masked.
+	isEmpty := slice.Start != "" && slice.Start == slice.End && slice.Start == sender.maskBoundary(sender.keys.Start)
+	if tile.IsInternalBucket(slice.Bucket) || len(slice.Prefix) > tile.MaxKeyLength || !scan.keys.Contains(slice.Start) && !isEmpty {
 		return nil, protocol.NewError(protocol.StatusInvalid, "the bucket, the prefix or the range of the request is invalid")
 	}
 	keys, prefixes := scan.selection.Expand()
-	err := sender.checkRouting(slice.Bucket, slice.Start)
+	if slice.Start == sender.maskBoundary(sender.keys.Start) {
+		scan.keys.Start = sender.keys.Start
+	}
+	if isEmpty {
+		scan.keys.End, scan.sliceEnd = scan.keys.Start, scan.keys.Start
+	}
+	err := sender.checkRouting(slice.Bucket, scan.keys.Start)
+	if sender.clusterMap.HasLevel(clustermap.Level4) {
+		scan.shardEnd, scan.visibleEnd = sender.keys.End, sender.maskBoundary(sender.keys.End)
+	}
+	if !isEmpty && scan.visibleEnd != "" && slice.Start == scan.visibleEnd {
+		err = codec.ErrWrongShard
+	}
 	for _, key := range keys {
 		err = cmp.Or(err, sender.authorize(clustermap.VerbAdmin, slice.Bucket, key))
 	}
 	for _, prefix := range prefixes {
-		err = cmp.Or(err, sender.checkPrefixAccess(clustermap.VerbAdmin, slice.Bucket, prefix, slice.Start))
+		err = cmp.Or(err, sender.authorizePrefix(clustermap.VerbAdmin, slice.Bucket, prefix))
 	}
 	if sender.keys.End != "" {
 		scan.limitEnd(sender.keys.End)
@@ -60,6 +77,8 @@ func (s *selectionScan) limitEnd(end tile.RoutingKey) {
 func (s *selectionScan) getNext() tile.RoutingKey {
 	if s.keys.End == s.sliceEnd {
 		return ""
+	} else if s.keys.End == s.shardEnd {
+		return s.visibleEnd
 	}
 	return s.keys.End
 }

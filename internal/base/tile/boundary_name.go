@@ -9,3 +9,8 @@ func (k RoutingKey) SplitBoundary() (bucket, name string) {
 	}
 	return k.Split()
 }
+
+// ListBucketStarts returns what can follow the hash in the routing keys of bucket and of its internal buckets.
+func ListBucketStarts(bucket string) []string {
+	return []string{bucket + tileSeparator, bucket + catalogSeparator, bucket + UploadsSuffix, bucket + PiecesSuffix}
+}

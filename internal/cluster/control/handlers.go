@@ -123,7 +123,9 @@ func (a *Agent) handleGetMap(accessKey string, request protocol.GetMapRequest) (
 // restrictBuckets removes from a response's map what a client may not see.
 func (a *Agent) restrictBuckets(public *clustermap.Map, accessKey string) {
 	if accessKey != "" {
-		public.RestrictBuckets(a.GetMap().Credentials[accessKey])
+		credential := a.GetMap().Credentials[accessKey]
+		public.RestrictBuckets(credential)
+		public.RestrictBoundaries(credential)
 	}
 }
 
