@@ -513,6 +513,16 @@ func TestCheckpointsStayWithinTheWriteBudget(t *testing.T) {
 		if current := c.GetStatus(); current.CapacityAmplification > 2 || current.LogicalBytesSealed == 0 {
 			c.Fatalf("amplification is %.2fx: %v", current.CapacityAmplification, current.CapacityBytesWritten)
 		}
+		c.WaitForStatus("a checkpoint at its deadline", checkpoint.MaxDelay, func(current *status.Status) bool { return current.CheckpointLagSeconds == 0 })
+	})
+}
+
+func TestStatusWarnsOfALaggingCheckpoint(t *testing.T) {
+	t.Parallel()
+	options := simcluster.Options{NodeCount: 5, ShardCount: 1}
+	options.Configure = func(config *node.Config) { config.Transport = partRejector{config.Transport, new(true)} }
+	simcluster.Run(t, options, func(c *simcluster.Cluster) {
+		putTilesNamed(c, c.Initialize(), 400, 6000, func(index int) string { return fmt.Sprint("slide/", index) })
 		c.WaitForStatus("a warning", 15*time.Minute, func(current *status.Status) bool {
 			return slices.ContainsFunc(current.Warnings, func(warning string) bool { return strings.Contains(warning, "checkpoint lags") })
 		})

@@ -37,4 +37,5 @@ These runs end before a base is overdue. That adds a 15th to the checkpoints' co
 ## Tests
 
 `TestSealedTilesReachACheckpointWhateverTheWriteBudget` draws overwrites, splits and restarts for four shapes, and erases all SSDs under the load. It failed before the fix.
-`TestRunsPastTheirDeadlineStayWithinTheAmplificationLimit`, `TestRunsPastTheirDeadlineLeaveCompactionItsBudget` and `TestBacklogDeadline` cover the rest. No existing test was changed.
+`TestRunsPastTheirDeadlineStayWithinTheAmplificationLimit`, `TestRunsPastTheirDeadlineLeaveCompactionItsBudget` and `TestBacklogDeadline` cover the rest. 
+The second half of `TestCheckpointsStayWithinTheWriteBudget` required the bug: a lag of 10 minutes, and its warning. It now requires the checkpoint, and `TestStatusWarnsOfALaggingCheckpoint` the warning.
