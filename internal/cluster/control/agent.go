@@ -240,6 +240,9 @@ func (a *Agent) callLeader(request leaderRequest, timeout time.Duration) (leader
 	if err := a.install(response.Delta); err != nil {
 		return response, protocol.NewError(protocol.StatusInterrupted, "install the cluster map: %v", err)
 	}
+	if !response.JudgesNodes {
+		a.dropDemotions()
+	}
 	a.confirmedAt.Store(int64(sentAt))
 	if !response.IsInMinority {
 		a.renewLease(sentAt)

@@ -244,6 +244,7 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		return leaderResponse{Status: protocol.StatusUnavailable, Message: err.Error()}
 	}
 	response.Delta = l.group.getState().getDelta(request.KnownVersion)
+	response.JudgesNodes = !l.group.getState().HasLevel(clustermap.Level3)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	response.IsInMinority = l.isInMinority(l.group.getState())

@@ -78,6 +78,8 @@ type leaderResponse struct {
 	IsPossibleCopy bool `json:"is_possible_copy,omitempty"`
 	// IsInMinority means that the answer renews no credential lease.
 	IsInMinority bool `json:"is_in_minority,omitempty"`
+	// JudgesNodes is set only below feature level 3, where a leader of version 2.1 does not.
+	JudgesNodes bool `json:"judges_nodes,omitempty"`
 	// LeaderAddress is a hint that comes with StatusNotLeader, or empty.
 	LeaderAddress string               `json:"leader_address,omitempty"`
 	Delta         *delta               `json:"delta,omitempty"`
