@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -40,6 +41,8 @@ type BackupSummary struct {
 	HasAllDeletes bool `json:"has_all_deletes,omitempty"`
 	// CopiedUntil is CompleteUntil for FollowerProgress.CopiedUntil.
 	CopiedUntil time.Time `json:"copied_until,omitzero"`
+	// ReadUntil is CompleteUntil for FollowerProgress.GetReadUntil.
+	ReadUntil time.Time `json:"read_until,omitzero"`
 	// BackupVersion is Backup.Version. A control leader of an earlier release sets neither this field nor CopiedUntil.
 	BackupVersion uint64 `json:"backup_version,omitempty"`
 }
@@ -98,6 +101,8 @@ type FollowerProgress struct {
 	CompleteUntil time.Time `json:"complete_until,omitzero"`
 	// CopiedUntil, unless zero, replaces CompleteUntil for tiles, while that waits for a legal hold or a retention.
 	CopiedUntil time.Time `json:"copied_until,omitzero"`
+	// ReadUntil is CompleteUntil for the puts that the process has tried to copy. No pending key or delete holds it back.
+	ReadUntil time.Time `json:"read_until,omitzero"`
 	// Deletes means that the process runs with --delete.
 	Deletes bool `json:"deletes,omitempty"`
 	// Suspension, unless empty, is why the process neither deletes tiles nor replaces newer ones.
@@ -126,6 +131,11 @@ type FollowerProgress struct {
 	StandbyCluster uint64 `json:"standby_cluster,omitempty"`
 	// HasOtherError means that the copy of the configuration or the audit log, or a purge, has failed.
 	HasOtherError bool `json:"has_other_error,omitempty"`
+}
+
+// GetReadUntil returns ReadUntil, or what stands for it in the progress of an earlier release.
+func (p *FollowerProgress) GetReadUntil() time.Time {
+	return cmp.Or(p.ReadUntil, p.CopiedUntil, p.CompleteUntil)
 }
 
 // DeleteScan visits the destination's slides under Prefix. Cursor is that of the destination's change feed.

@@ -245,6 +245,8 @@ func (t followerTable) summarizeBackup(name clustermap.FollowerName) (summary cl
 		return cmp.Or(record.Progress.CopiedUntil, record.Progress.CompleteUntil)
 	}
 	summary.CopiedUntil = getCopiedUntil(slices.MinFunc(t, func(a, b followerRecord) int { return getCopiedUntil(a).Compare(getCopiedUntil(b)) }))
+	slowest := slices.MinFunc(t, func(a, b followerRecord) int { return a.Progress.GetReadUntil().Compare(b.Progress.GetReadUntil()) })
+	summary.ReadUntil = slowest.Progress.GetReadUntil()
 	summary.HasAllDeletes = !summary.CompleteUntil.IsZero() && !slices.ContainsFunc(t, func(record followerRecord) bool {
 		return !record.Progress.Deletes || record.Progress.Suspension != "" || len(record.Progress.DeleteScans) > 0
 	})

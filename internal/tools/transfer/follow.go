@@ -83,6 +83,7 @@ type follower struct {
 	// scanned is the rest of the running delete scan's page, or nil.
 	scanned        *client.ChangePage
 	protectedRetry protectedRetry
+	partitionWait  partitionWait
 	isCopying      bool
 	// hasReadFeed means that the source has accepted a request of this process, so that its refusals are taken as temporary.
 	hasReadFeed bool
@@ -248,6 +249,7 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 		}
 	}
 	f.configurationError = f.copyConfiguration(ctx, page.CompleteUntil)
+	readUntil := f.progress.ReadUntil
 	foundCount, err := f.runRound(ctx, roundPlan{changes: page.Changes, retriedKeys: f.pending.listDueKeys(time.Now()), isListing: isListing})
 	if err != nil {
 		return false, err
@@ -269,6 +271,10 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 	f.progress.Cursor, f.progress.IsComparing = page.Cursor, f.progress.IsComparing && page.HasMore
 	if !page.CompleteUntil.IsZero() {
 		f.progress.CompleteUntil = page.CompleteUntil
+		// A round with deletes has read further.
+		if f.progress.ReadUntil.Equal(readUntil) {
+			f.progress.ReadUntil = page.CompleteUntil
+		}
 	}
 	return page.HasMore, nil
 }

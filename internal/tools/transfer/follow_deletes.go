@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,6 +29,8 @@ type laterChanges struct {
 	cursor     string
 	localities map[string]bool
 	hasPurge   bool
+	// These are the first client.ChangePage.CompleteUntil that is not zero, and the last one.
+	firstReadUntil, lastReadUntil time.Time
 }
 
 func (f *follower) ownsKey(key string) bool {
@@ -122,7 +126,7 @@ func (r *round) deleteGroup(ctx context.Context, listedKeys []string) error {
 	}, func(ctx context.Context) error { return r.deleteKeys(ctx, markers) }); err != nil {
 		return err
 	}
-	return r.deleteKeys(ctx, keys)
+	return r.deleteAfterPartitions(ctx, keys)
 }
 
 func (r *round) getRelativeKeys(keys []string) []string {
@@ -202,6 +206,8 @@ func (r *round) copyLaterChanges(ctx context.Context) error {
 			return err
 		}
 		if r.later.cursor = page.Cursor; !page.HasMore {
+			r.later.firstReadUntil, r.later.lastReadUntil = cmp.Or(r.later.firstReadUntil, page.CompleteUntil), page.CompleteUntil
+			r.progress.ReadUntil = cmp.Or(page.CompleteUntil, r.progress.ReadUntil)
 			return nil
 		}
 	}

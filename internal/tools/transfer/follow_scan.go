@@ -114,7 +114,9 @@ func (f *follower) advanceScans(ctx context.Context, scans *[]clustermap.DeleteS
 		}
 		page := *scanned
 		count := min(len(page.Changes), scannedSlideCount)
-		if _, err := f.runRound(ctx, roundPlan{changes: page.Changes[:count], scan: &scan}); err != nil || !f.mayDelete() {
+		if _, err := f.runRound(ctx, roundPlan{changes: page.Changes[:count], scan: &scan}); errors.Is(err, errPartitionBehind) {
+			return nil
+		} else if err != nil || !f.mayDelete() {
 			return err
 		}
 		if page.Changes = page.Changes[count:]; len(page.Changes) > 0 {

@@ -45,10 +45,11 @@ var followTests = map[string]func(*sitePair){
 	"retention": testRetentionFollowsEarlierChanges, "hold-again": testHoldIsSetAgain, "revoked": testSecondFailoverKeepsARevocation,
 	"recovered": testSourceIsReplacedAfterARecovery, "numbered": testNumberedDirectoriesUnderAPrefix, "imported": testImportedTilesAreCurrent,
 	"states": testImportKeepsStates, "mixed": testImportCompletesNoMixedSlide, "export": testExportKeepsStates, "retained-states": testStatesUnderARetention,
-	"late-claim": testLateClaimOfFormerProcess, "known-rename": testKnownBugRenameAcrossPartitions, "known-lock": testKnownBugLateMetadataUnderALock,
+	"late-claim": testLateClaimOfFormerProcess, "known-rename": testKnownBugRenameWhoseCopyFails, "known-lock": testKnownBugLateMetadataUnderALock,
 	"whole-round": testMassDeleteOfOneRoundSendsNothing, "equal-put": testEqualPutOfAnotherPartition, "upgraded": testEarlierRecordIsScanned,
 	"count": testGuardCountsEachTileOnce, "directory": testDirectoryImportCompletesNoMixedSlide, "late-write": testLateWriteOfFormerOwner, "audit": testFollowerActsAreAudited, "late-metadata": testLateMetadataUnderARetention, "late-change": testSlideChangesDuringItsRound, "multipart": testMultipartObjectUnderARetention,
 	"release": testDeleteWaitsForItsRelease, "suspended": testSuspensionCopiesRevocations,
+	"partition-rename": testRenameIntoAPartitionThatIsBehind, "partition-swap": testPartitionsRenameIntoEachOther,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {

@@ -1,10 +1,10 @@
 package transfer
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +12,6 @@ import (
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/tools/progress"
-	"stripeseal/internal/transport/protocol"
 )
 
 func TestKnownBugFileWithoutARecordIsNotVerified(t *testing.T) {
@@ -53,26 +52,23 @@ func testKnownBugRepeatedRenames(r *importTrial) {
 	})
 }
 
-// The partition of the new name is behind.
-func testKnownBugRenameAcrossPartitions(p *sitePair) {
-	first, names := protocol.ChangeFilter{PartitionCount: 2}, formatKeys("s%d/tile", 16)
-	oldName := names[slices.IndexFunc(names, first.IsInPartition)]
-	newName := slices.DeleteFunc(names, first.IsInPartition)[0]
-	p.putTiles(p.main, "content", oldName)
-	p.startFollower(func(job *Follow) { job.Partition.Count = 2 })
-	waitForPartition := func() {
-		now := time.Now()
-		p.waitForBackup("the first partition is current", func(backup status.Backup) bool {
-			return len(backup.Partitions) > 0 && backup.Partitions[0].CompleteUntil.After(now)
-		})
-	}
-	waitForPartition()
-	p.putTiles(p.main, "content", newName)
-	p.deleteTiles(oldName)
-	waitForPartition()
+// The quota refuses the new name, and only the delete can end that.
+func testKnownBugRenameWhoseCopyFails(p *sitePair) {
+	p.putTiles(p.main, "content", "old/1", "kept/1", "kept/2")
+	running := p.startFollower(nil)
+	p.waitUntilCurrent()
+	requireNoError(p.t, running.stop(), p.backup.store.SetBucketSettings(p.t.Context(), p.bucket, client.BucketSettings{QuotaTileCount: new(int64(1))}))
+	p.waitForBackup("the quota is reached", func(status.Backup) bool {
+		_, err := p.backup.store.Put(p.t.Context(), p.bucket, client.Tile{Key: "kept/1", Data: []byte("content")})
+		return errors.Is(err, client.ErrQuotaExceeded)
+	})
+	p.putTiles(p.main, "content", "new/1")
+	p.deleteTiles("old/1")
+	p.startFollower(nil)
+	p.waitForBackup("the copy fails", func(backup status.Backup) bool { return backup.FailedTileCount > 0 })
 	stored := p.listVersions(p.backup, "")
 	knownbug.ExpectFailure(p.t, "has no name", func(t *testing.T) {
-		if len(stored) == 0 {
+		if stored["old/1"] == "" && stored["new/1"] == "" {
 			t.Error("the backup has no name of the renamed tile")
 		}
 	})

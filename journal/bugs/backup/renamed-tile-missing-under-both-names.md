@@ -6,3 +6,18 @@
 - **Fix:** Before each group of deletes, the round copies the changes since its page. That does not cover a new name in another partition, or one whose copy fails.
 - **Test:** `TestFollow/rename`.
 - **Cost:** A round with deletes reads the feed twice, and writes its tiles in two batches.
+
+## Across partitions
+
+- **Fix:** a delete waits until every partition's `read_until` has passed the time at which its key was found absent. Only puts advance that time, so two partitions that wait for each other both proceed.
+- **Rejected:** waiting for `complete_until`, which deletes hold back, so it deadlocks. Copying the new name in the deleting partition gives a key two writers, which once restored deleted tiles.
+  Waiting only for equal contents starves the deletes of blank tiles, and misses a rename that changes the content.
+- **The timeout** doubles while a slow partition advances, so that long rounds do not starve deletes. No round waits twice for one that stands still. An idle, stopped partition delays no delete, as `TestFollow/foreign` requires.
+- **A scan is repeated** instead of leaving keys pending, because their deletes would count toward a suspension after a reset.
+- **Cost:** a round with deletes takes up to one more round of the slowest partition. A stopped partition with puts to copy stops the deletes of all.
+- **Tests:** `TestFollow/partition-rename` and `TestFollow/partition-swap`.
+
+## Still open: the copy of the new name fails
+
+If the backup is full, or at its quota, it can store the new name only after the delete. So it either lacks both names for a while, or never continues, which `TestFollow/quota` forbids.
+Other failures could delay the deletes, but one tile that fails for good would then stop them all. That was not built. `TestFollow/known-rename` is expected to fail.
