@@ -44,7 +44,13 @@ func (c *legalHoldSetCommand) Run(ctx context.Context) error {
 		hasTile = true
 		return false
 	})
-	if err == nil && !hasTile {
+	if err != nil || hasTile {
+		return nil
+	}
+	// The listing fails for a cluster below feature level 3, which retains nothing.
+	if retained, _ := connection.ListRetained(ctx, c.Bucket, client.Selection{Prefix: hold.Prefix, IsPartial: hold.IsPartial}); len(retained) > 0 {
+		fmt.Println("note: it covers only deleted tiles, which `restore --list` shows.")
+	} else {
 		fmt.Println("warning: it covers no tile yet. Check the spelling; --partial covers longer names too.")
 	}
 	return nil
