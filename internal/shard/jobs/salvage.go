@@ -68,8 +68,11 @@ func (r *repairer) listIntactTiles(record state.SegmentRecord, broken *brokenSeg
 				continue
 			}
 			if entry := index.GetEntry(); entry.Location.Segment == record.Layout.ID {
-				hasLostTile = broken.hasLost(&entry)
-				tiles = append(tiles, newLiveTile(key, entry))
+				if isLost := broken.hasLost(&entry); isLost && r.mayBeRetainedPiece(key) {
+					hasLostVersion = true
+				} else {
+					hasLostTile, tiles = isLost, append(tiles, newLiveTile(key, entry))
+				}
 			}
 		}
 		isMember := func(location tileindex.Location) bool { return location.Segment == record.Layout.ID }
@@ -84,4 +87,11 @@ func (r *repairer) listIntactTiles(record state.SegmentRecord, broken *brokenSeg
 	})
 	slices.SortFunc(tiles, func(a, b *liveTile) int { return a.source.Offset - b.source.Offset })
 	return tiles, hasLostTile || hasLostVersion && len(tiles) == 0, err
+}
+
+// mayBeRetainedPiece reports whether key may be a piece of a retained large object, which no operator can replace. Only the shard
+// of the object knows.
+func (r *repairer) mayBeRetainedPiece(key tile.RoutingKey) bool {
+	bucket, _ := key.Split()
+	return tile.IsInternalBucket(bucket) && r.term.Maps.GetMap().LegalHolds.GetPolicy(bucket).UndeletePeriod > 0
 }

@@ -334,7 +334,19 @@ func TestRetainedTilesSurviveTheLossOfAllSSDs(t *testing.T) {
 }
 
 func TestLostRetainedTilesDelayNoSalvageAndAreNotRestored(t *testing.T) {
-	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+	checkSalvageBesideRetainedTiles(t, 1)
+}
+
+// With some seeds, a lost piece of the retained large object shares a segment with intact tiles.
+func TestLostPieceOfARetainedObjectDelaysNoSalvage(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(2); seed <= 9; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { checkSalvageBesideRetainedTiles(t, seed) })
+	}
+}
+
+func checkSalvageBesideRetainedTiles(t *testing.T, seed uint64) {
+	runWithUndeletePeriod(t, seed, time.Hour, 0, func(h *slideHistory) {
 		settings := clustermap.Settings{SlideIndexDelay: time.Hour, RepairDelay: time.Second}
 		h.Require(getError(h.Administer(control.AdminRequest{Action: control.ChangeSettings, Settings: settings})))
 		h.putSlide(100)
