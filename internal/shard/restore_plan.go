@@ -75,9 +75,10 @@ func (s *selectionScan) limitEnd(end tile.RoutingKey) {
 
 // getNext returns the start of the rest of the slice, or "".
 func (s *selectionScan) getNext() tile.RoutingKey {
-	if s.keys.End == s.sliceEnd {
+	switch s.keys.End {
+	case s.sliceEnd:
 		return ""
-	} else if s.keys.End == s.shardEnd {
+	case s.shardEnd:
 		return s.visibleEnd
 	}
 	return s.keys.End

@@ -131,8 +131,8 @@ func (x *versionExpirer) isRetained(sweep *versionSweep, bucket string, latestAt
 func (x *versionExpirer) isExpired(sweep *versionSweep, firstKey, lastKey tile.RoutingKey, version *tileindex.Version) bool {
 	bucket, first := firstKey.Split()
 	_, last := lastKey.Split()
-	return !x.isRetained(sweep, bucket, version.LatestAt) &&
-		!(sweep.clusterMap.HasLevel(clustermap.Level4) && sweep.clusterMap.LegalHolds.KeepsVersions(bucket, first, last, version.LatestAt))
+	isHeld := sweep.clusterMap.HasLevel(clustermap.Level4) && sweep.clusterMap.LegalHolds.KeepsVersions(bucket, first, last, version.LatestAt)
+	return !x.isRetained(sweep, bucket, version.LatestAt) && !isHeld
 }
 
 func (x *versionExpirer) advanceSweep(sweep *versionSweep) (err error) {
