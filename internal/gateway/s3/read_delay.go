@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// Where a read can take less than minReadDelay, packets are cheap. maxReadDelay covers the arrivals of a viewport.
-	minReadDelay, maxReadDelay = 1500 * time.Microsecond, 4 * time.Millisecond
+	// Where the delay would be below minReadDelay, packets are cheap. maxReadDelay covers the arrivals of a viewport.
+	minReadDelay, maxReadDelay = 2 * time.Millisecond, 4 * time.Millisecond
 	// latencySampleCount is the number of reads of which the fastest sets the delay.
 	latencySampleCount = 64
 )
@@ -20,7 +20,7 @@ type delayingStore interface {
 	StartReadWithin(burstDuration time.Duration, accessKey, bucket, key string, isInfoOnly bool, handler func(*client.Result))
 }
 
-// readDelays decides how long a read may wait in order to share a packet: as long as the fastest recent read took.
+// readDelays decides how long a read may wait in order to share a packet: twice as long as the fastest recent read took.
 // That is nothing on a fast network, and grows when the gateway is short of CPU. A closed-loop client gets 0.
 // See journal/decisions/read-bursts.md.
 type readDelays struct {
@@ -49,9 +49,9 @@ func (d *readDelays) recordLatency(latency time.Duration) {
 	if d.sampleCount == 0 || latency < d.minLatency {
 		d.minLatency = latency
 	}
-	d.delay = min(d.delay, latency)
+	d.delay = min(d.delay, 2*latency)
 	if d.sampleCount = (d.sampleCount + 1) % latencySampleCount; d.sampleCount == 0 {
-		d.delay = min(d.minLatency, maxReadDelay)
+		d.delay = min(2*d.minLatency, maxReadDelay)
 	}
 }
 

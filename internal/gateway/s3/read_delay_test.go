@@ -8,8 +8,8 @@ import (
 func TestReadDelayFollowsTheFastestReadAndSparesAClosedLoop(t *testing.T) {
 	const openLoopIdleTime, closedLoopIdleTime = time.Second, 3 * time.Millisecond
 	for _, test := range []struct{ minLatency, idleTime, expected time.Duration }{
-		{time.Millisecond, openLoopIdleTime, 0},
-		{3 * time.Millisecond, openLoopIdleTime, 3 * time.Millisecond},
+		{900 * time.Microsecond, openLoopIdleTime, 0},
+		{1500 * time.Microsecond, openLoopIdleTime, 3 * time.Millisecond},
 		{time.Second, openLoopIdleTime, maxReadDelay},
 		{time.Second, closedLoopIdleTime, 0},
 	} {
