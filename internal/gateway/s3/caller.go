@@ -100,6 +100,6 @@ func (c *callerStream) sendProbe(since time.Duration, deadline time.Time) (time.
 func (c *callerStream) Write(buffer []byte) (int, error) {
 	offset := c.probeOffset
 	c.probeOffset = 0
-	size, err := c.Conn.Write(buffer[offset:])
+	size, err := c.writeRecords(buffer[offset:])
 	return offset + size, err
 }

@@ -152,6 +152,8 @@ func NewServer(config Config) *Server {
 	if config.TLS != nil {
 		config.TLS = config.TLS.Clone()
 		config.TLS.NextProtos = []string{"http/1.1"}
+		// Small records let a browser parse a page early, but a tile is used whole, and each record would be a packet.
+		config.TLS.DynamicRecordSizingDisabled = true
 	}
 	if config.GetTime == nil {
 		config.GetTime = time.Now

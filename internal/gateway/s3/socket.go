@@ -29,6 +29,9 @@ type callerSocket struct {
 	lastArrival arrival
 	// records is nil without TLS.
 	records *recordTracker
+	// followingRecordCount and collected join the TLS records of one write. See Write.
+	followingRecordCount atomic.Int32
+	collected            *[]byte
 	// connectionID is router.CallerTiming.ConnectionID of all requests of the connection, which are served in the order of their arrival.
 	connectionID uint64
 	// clientHash is router.CallerTiming.ClientHash.
@@ -68,7 +71,7 @@ func (s *callerSocket) Close() error {
 	return s.Conn.Close()
 }
 
-func (s *callerSocket) Write(buffer []byte) (size int, err error) {
+func (s *callerSocket) writeOutput(buffer []byte) (size int, err error) {
 	s.mutex.Lock()
 	if s.mode == writeBlocking {
 		s.mutex.Unlock()
