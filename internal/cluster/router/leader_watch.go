@@ -16,6 +16,9 @@ import (
 // answers meanwhile that it does not lead proves, without a clock, that the write precedes any term in which it
 // leads afterwards. See protocol.Timing.PrecedesTerm.
 
+// answerValidity is how long an answer of the leader saves the watch a ping.
+const answerValidity = pingValidity / 2
+
 // getWatchInterval grows with the time of a ping, or most writes of a slow cluster would cause one.
 func (r *Router) getWatchInterval() time.Duration {
 	r.mutex.Lock()
@@ -152,8 +155,9 @@ func (r *Router) hasResponsiveLeader(clusterMap *clustermap.Map, shard clusterma
 	state := r.getShardState(shard)
 	r.mutex.Lock()
 	leader, isConfirmed := clusterMap.GetNode(state.leader), state.isLeaderConfirmed
+	hasAnswered := r.scheduler.Now() < state.answerValidUntil && !r.getNodeState(state.leader).isSuspect
 	r.mutex.Unlock()
-	return leader != nil && isConfirmed && r.WaitForPing(leader)
+	return leader != nil && isConfirmed && (hasAnswered || r.WaitForPing(leader))
 }
 
 // queryReplica records whether the writes through last precede the next term of the node at address.

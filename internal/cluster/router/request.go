@@ -357,6 +357,7 @@ func (r *request) recordResponse(node clustermap.NodeID, header protocol.Header,
 	switch {
 	case !isRetryable(header.Status), header.Status == protocol.StatusOverloaded:
 		shard.leader, shard.isLeaderConfirmed, shard.isLeaderMissing, shard.outageUntil = node, true, false, 0
+		shard.answerValidUntil = now + answerValidity
 		if r.isRelayed && header.Leader != 0 {
 			shard.leader, shard.relay = header.Leader, node
 		}

@@ -94,8 +94,10 @@ type leaderCache struct {
 	leader clustermap.NodeID
 	// isLeaderConfirmed is false if leader is only another node's hint.
 	isLeaderConfirmed bool
-	fences            fenceCache
-	clock             leaderClock
+	// answerValidUntil is answerValidity after the last answer of leader.
+	answerValidUntil time.Duration
+	fences           fenceCache
+	clock            leaderClock
 	// relay is the follower that has last reached leader for this router, or 0.
 	relay        clustermap.NodeID
 	outageUntil  time.Duration
