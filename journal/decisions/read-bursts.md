@@ -1,3 +1,34 @@
 # Bursts of single reads
 
-To be completed with the measurements.
+**Problem.** On 270 machines at half the peak, a gateway's 334 reads a second took 321 writes, and their responses 279. A hot leader served 2,000 reads a second, with a packet in and out for each, and collapsed at the whole peak.
+A viewport brings each of ten gateways 3.5 reads for one leader, within a few milliseconds.
+
+[Transport](../../docs/internals/transport.md#bursts-of-reads) has the rules.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Hold reads while one is in flight, as Nagle's algorithm does | Rejected on paper: it doubles the latency of a cold viewport. |
+| Hold them until the next aligned round | Rejected on paper. It splits a viewport at the boundary, and the machines' clocks differ by more than a period, so the leader would get it over 8 ms instead of 3. |
+| Merge them into one batch request | Rejected on paper. Each read has its own credential, cached copy and retry, and the leader would take 3.5 scattered keys for a random sample. |
+| A window of half the gateway's fastest read | First version (4a962c64). It was too short, at 1 to 2 ms, and did not react to a busy leader. |
+| **That, lengthened by the shard's own latency, with grouped responses** | Chosen (778003b8). A leader that falls behind gets fewer and larger packets. |
+| The same for puts | Not built. A scanner sends one gateway 15 puts a second at the peak, so by calculation a wait of 16 ms would save 11% of their packets. |
+
+## Measured
+
+50 three-core machines at the whole peak, before a loss, one run each. The later commits also have other changes, but these counts are of reads alone.
+
+| For each read | Control | 4a962c64 | 5b28a48e |
+|---|---|---|---|
+| Writes of requests | 0.89 | 0.66 | 0.53 |
+| Writes of responses | 0.71 | 0.65 | 0.46 |
+
+At 5% of the peak, requests still took 0.85 writes each. We guessed that a read at the gateway's own shard, at under 1.5 ms, kept switching the window off, and lowered that threshold to 1 ms.
+
+**Cost.** At 5% of the peak, the median viewport took 16 ms against the control's 14, on other hosts. On one machine, reads under 1 ms keep the window off.
+
+## What failed
+
+The burst first lived in the part of the router's state that a deposed leader's answer resets: [held reads were lost](../bugs/gateway/held-reads-lost-at-a-deposed-leader.md).
