@@ -34,13 +34,3 @@ func (m *Map) GetLeaderLimit(percent int) int {
 	nodeCount := max(m.CountPermanentNodes(), 1)
 	return max((len(m.Shards)*percent/nodeCount+50)/100, len(m.Shards)/nodeCount+1)
 }
-
-// CountPermanentNodes omits the nodes that are removed or draining. No failure changes it.
-func (m *Map) CountPermanentNodes() (count int) {
-	for index := range m.Nodes {
-		if node := &m.Nodes[index]; node.State != NodeRemoved && !node.IsDraining {
-			count++
-		}
-	}
-	return count
-}

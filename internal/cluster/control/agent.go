@@ -265,7 +265,7 @@ func (a *Agent) runHeartbeats(source Source) {
 			NodeReport:   source.GetNodeReport(),
 		}
 		startedAt := a.config.Scheduler.Now()
-		if current := a.state.Load(); startedAt >= countersDueAt || !isLargeCluster(current) || !current.HasLevel(clustermap.Level4) {
+		if current := a.state.Load(); startedAt >= countersDueAt || !current.IsLarge() || !current.HasLevel(clustermap.Level4) {
 			sent.Devices, countersDueAt = source.GetDeviceCounters(), startedAt+counterInterval
 		}
 		_, failure := a.callLeader(leaderRequest{Heartbeat: sent}, refreshTimeout)

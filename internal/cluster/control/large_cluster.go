@@ -8,17 +8,10 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 )
 
-const (
-	// minLargeNodeCount is the size from which the work that grows with the number of nodes is limited. The control group and
-	// the change log then have separate voters, and leaders without other shards.
-	minLargeNodeCount = 48
-	// minorChangeInterval is the least age of the last change of nodes before one that is not urgent.
-	minorChangeInterval = 3 * time.Second
-)
+// In a large cluster, the control group and the change log have separate voters, and leaders without other shards.
 
-func isLargeCluster(current *state) bool {
-	return current.CountPermanentNodes() >= minLargeNodeCount
-}
+// minorChangeInterval is the least age of the last change of nodes before one that is not urgent.
+const minorChangeInterval = 3 * time.Second
 
 // chooseControlHome returns home, unless a group that starts there would share voters with one at logHome. The result is
 // then the opposite node on the ring.
@@ -59,7 +52,7 @@ type changeBatcher struct{ nextBatchAt time.Duration }
 // admitChanges reports whether changes are committed now. Otherwise a later round of the monitor plans them again.
 func (b *changeBatcher) admitChanges(current *state, changes *delta, now time.Duration) bool {
 	isUrgent := func(record nodeRecord) bool { return isUrgentChange(current.GetNode(record.ID), record.Node) }
-	if changes.isEmpty() || now < b.nextBatchAt && isLargeCluster(current) && !slices.ContainsFunc(changes.Nodes, isUrgent) {
+	if changes.isEmpty() || now < b.nextBatchAt && current.IsLarge() && !slices.ContainsFunc(changes.Nodes, isUrgent) {
 		return false
 	}
 	b.nextBatchAt = now + minorChangeInterval
@@ -69,7 +62,7 @@ func (b *changeBatcher) admitChanges(current *state, changes *delta, now time.Du
 // listRecipients returns, at the index of each node's ID, whether the versions after from are pushed to it. The other nodes
 // get them within heartbeatInterval, without a further message.
 func (s *state) listRecipients(from uint64) []bool {
-	isSmall, isRecipient := !isLargeCluster(s), make([]bool, len(s.Nodes)+1)
+	isSmall, isRecipient := !s.IsLarge(), make([]bool, len(s.Nodes)+1)
 	hasChanged := func(id clustermap.NodeID) bool { return s.nodeRecords[id-1].HealthVersion > from }
 	for index := range s.Nodes {
 		isRecipient[index+1] = isSmall || hasChanged(s.Nodes[index].ID)

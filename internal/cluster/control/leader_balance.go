@@ -64,7 +64,7 @@ func newLeaderBalance(current *state, placements [][]clustermap.NodeID, reports 
 		loadSurvey: loads, current: current, reports: reports, placements: placements, leaders: make([]clustermap.NodeID, len(placements)),
 		ledShards: make([][]clustermap.ShardID, len(current.Nodes)+1), limits: make([]int, len(current.Nodes)+1),
 	}
-	limit, isLarge := current.GetLeaderLimit(maxLeaderPercent), isLargeCluster(current)
+	limit, isLarge := current.GetLeaderLimit(maxLeaderPercent), current.IsLarge()
 	for index := range current.Nodes {
 		if node := &current.Nodes[index]; node.IsInNormalService() && node.SheddingEvidence == "" {
 			b.limits[node.ID] = limit

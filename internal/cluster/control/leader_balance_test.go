@@ -102,7 +102,7 @@ func TestRandomVerdictsKeepLeadershipsBoundedAndStable(t *testing.T) {
 }
 
 func TestLargeClusterDedicatesSeparateNodesToControlAndChangeLog(t *testing.T) {
-	grown := newTestState(t, minLargeNodeCount-1, 8, 8*minLargeNodeCount)
+	grown := newTestState(t, clustermap.MinLargeNodeCount-1, 8, 8*clustermap.MinLargeNodeCount)
 	if !slices.Equal(grown.Control.Nodes, grown.Shards[0].Nodes) {
 		t.Fatalf("the control group of a small cluster is on %v, expected %v", grown.Control.Nodes, grown.Shards[0].Nodes)
 	}
@@ -130,7 +130,7 @@ func TestVerdictIsPushedOnlyToTheNodesAroundIt(t *testing.T) {
 }
 
 func TestMinorChangesOfALargeClusterShareVersions(t *testing.T) {
-	current, batcher, versionCount := newTestState(t, minLargeNodeCount, 8, 8), changeBatcher{}, 0
+	current, batcher, versionCount := newTestState(t, clustermap.MinLargeNodeCount, 8, 8), changeBatcher{}, 0
 	changes, record := current.newDelta(), current.nodeRecords[0]
 	record.FillPercent = 10
 	changes.setNode(record)

@@ -82,7 +82,7 @@ func (l *leader) recordHeartbeat(received *heartbeat, mapVersion uint64) {
 		}
 	}
 	if planned := planNodeState(*node, received, 0, current.Settings); !node.IsDemoted() && planned != *node &&
-		(isUrgentChange(node, planned) || !isLargeCluster(current)) {
+		(isUrgentChange(node, planned) || !current.IsLarge()) {
 		l.monitorSignal.Notify()
 	}
 }

@@ -141,7 +141,7 @@ func placeInitialShards(records []nodeRecord, shardCount int) []shardRecord {
 		}
 		shards[id].ID, shards[id].Home, shards[id].Nodes = clustermap.ShardID(id), nodes[start].ID, nodes.findTarget(start, nil)
 	}
-	if control := &shards[clustermap.ControlShard]; len(nodes) >= minLargeNodeCount {
+	if control := &shards[clustermap.ControlShard]; len(nodes) >= clustermap.MinLargeNodeCount {
 		control.Home = chooseControlHome(records, control.Home, shards[1].Home)
 		control.Nodes = nodes.findTarget(nodes.listIndexes()[control.Home], nil)
 	}
@@ -173,7 +173,7 @@ func balanceHomes(current *state) []clustermap.NodeID {
 		}
 		return least
 	}
-	least, isLarge, logShard := findLeastLoaded(), isLargeCluster(current), current.GetChangeLogShard()
+	least, isLarge, logShard := findLeastLoaded(), current.IsLarge(), current.GetChangeLogShard()
 	for least != 0 {
 		// The control group stays: findTarget skips a home that is not usable.
 		source, sourceLoad := 0, homeCounts[least]+1

@@ -24,11 +24,20 @@ const (
 	probeRateCount
 )
 
-var roundIntervals = [probeRateCount]time.Duration{rateActive: time.Second, rateSuspicious: 100 * time.Millisecond}
+// getInterval is longer in a large cluster, where one slow node delays a smaller share of the requests.
+func (r probeRate) getInterval(current *clustermap.Map) time.Duration {
+	switch {
+	case r == rateSuspicious:
+		return 100 * time.Millisecond
+	case current.IsLarge():
+		return time.Second
+	}
+	return 500 * time.Millisecond
+}
 
 const (
-	// suspicionTime is how long rateSuspicious outlasts its reason.
-	suspicionTime = 1500 * time.Millisecond
+	// suspicionTime is enough for a whole lateWindow at rateSuspicious. A peer's request for that rate lasts for requestTime.
+	suspicionTime, requestTime = 7 * time.Second, 1500 * time.Millisecond
 	// A node saves up to maxFastRoundCount rounds at rateSuspicious, one in each fastRoundCost. It keeps half of them for
 	// a node that suspects its own link. So the noise of a whole cluster adds few probes.
 	maxFastRoundCount = 4 * windowRoundCount
@@ -115,7 +124,7 @@ func (p *latencyProber) followRate(rate probeRate) {
 	p.updateRate(func(now time.Duration) {
 		p.peerRateEnds[min(rate, rateActive)] = now + rateLifetime
 		if rate >= rateSuspicious {
-			p.peerRateEnds[rateSuspicious] = now + suspicionTime
+			p.peerRateEnds[rateSuspicious] = now + requestTime
 		}
 	})
 }
@@ -168,7 +177,8 @@ func (p *latencyProber) run() {
 		timeout := sched.Forever
 		if dueAt = sched.Forever; rate != rateIdle {
 			// The jitter keeps the rounds out of phase with a periodic fault, such as a CPU quota.
-			timeout = roundIntervals[rate]/2 + time.Duration(scheduler.Random()%uint64(roundIntervals[rate]))
+			interval := rate.getInterval(p.config.Maps.GetMap())
+			timeout = interval/2 + time.Duration(scheduler.Random()%uint64(interval))
 			dueAt = scheduler.Now() + timeout
 		}
 		p.rateRaised.Wait(context.Background(), timeout)
