@@ -1,0 +1,37 @@
+# Leaders by load
+
+## Problem
+
+On 270 machines the whole peak collapsed, starting at the busiest leaders. Equal numbers of leaderships do not give equal loads. From that run's metrics at half the peak, in windows of 10 s:
+
+| | Median | 99% | Highest | Correlation 40 s later |
+|---|---|---|---|---|
+| Reads a second at a leader (mean 337) | 137 | 1,325 | 2,042 | 0.93 |
+| Writes a second (mean 173) | 150 | 455 | 594 | 0.98 |
+| Stolen share of the busy time | 0.01 | | 0.72 | 0.90 |
+
+A regression gave 1.16 busy cores, plus 0.35 for 1,000 reads and 0.96 for 1,000 writes a second. So the differences last, a write counts as three reads, and most of a node's work does not move with its leaderships.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A busy leader hands over by itself | Rejected on paper. Neighbours choose the same idle target at once, and the preferred leader would take the shard back. |
+| The measured busy share as the cost | Rejected on paper. It saturates, and lags each move. It only decides whether a node passes on load. |
+| Late timers as a machine's speed | Rejected on paper. Load causes them too, so loads would circulate. Stolen time does not depend on the plan. |
+| Tile rates and stolen time, planned by the control leader | Chosen |
+
+Nodes that share a machine report no busy share, because a move between them gains nothing. So **no run on one machine exercises this**, and neither does a container with a CPU quota on a larger host.
+
+## Results
+
+A model of the planner with 600 nodes, 360 read slides and 1,200 scanners on random shards, and a measurement error of 15% (`leader_load_test.go`, two seeds). The mean load is 1,660, and the highest starts at 6,100 and 6,300.
+
+| Rule | Highest load after 9 s | Transfers until then | In the second minute |
+|---|---|---|---|
+| A move gains 4%; a shard returns unless its default leader becomes costly | 2,700; 3,200 | 307; 309 | 661; 618 |
+| It returns only for a gain too | 2,700; 3,200 | 307; 309 | 335; 284 |
+| A gain of 8% | 3,600; 4,700 | 244; 246 | 121; 106 |
+| The target stays 8% below the source's former cost (kept) | 3,200; 3,300 | 267; 259 | 122; 112 |
+
+The third rule never moved a small shard from a machine with half its time stolen. One slide still has one leader, so its own load is the floor.
