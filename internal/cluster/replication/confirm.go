@@ -56,6 +56,8 @@ type round struct {
 	checks              []*confirmation
 	pendingCount        int
 	startTime, nextTime time.Duration
+	// isRetry is set after the hedge, which asks only further voters.
+	isRetry bool
 }
 
 // confirmer runs the node's confirmation rounds. Checks that arrive while a round is in flight
@@ -308,12 +310,14 @@ func (c *confirmer) handleTimer(now time.Duration) {
 	}
 	c.hedged = slices.DeleteFunc(c.hedged, func(hedged *round) bool {
 		if hedged.nextTime <= now {
-			hedged.nextTime = now + confirmRetryInterval
+			// The retries of all rounds share their batches.
+			hedged.nextTime = (now + confirmRetryInterval).Round(confirmRetryInterval)
 			for _, check := range hedged.checks {
 				if !check.done.IsSet() {
 					c.retryCheck(check, now)
 				}
 			}
+			hedged.isRetry = true
 		}
 		return hedged.pendingCount == 0
 	})
@@ -336,10 +340,13 @@ func (c *confirmer) retryCheck(check *confirmation, now time.Duration) {
 	}
 	for _, index := range check.table.followerOrder {
 		if !check.confirmed.contains(index) && check.table.isLive(index) {
-			if check.asked.contains(index) {
+			wasAsked := check.asked.contains(index)
+			if wasAsked {
 				check.table.peers[index].lateConfirmTick.Store(c.host.tick.Load())
 			}
-			check.queryMember(index)
+			if !wasAsked || check.round.isRetry {
+				check.queryMember(index)
+			}
 		}
 	}
 }

@@ -75,3 +75,20 @@ func TestElectionsEndWhenAllLinksStall(t *testing.T) {
 		}
 	})
 }
+
+func TestLateConfirmationsDoNotMultiplyBatches(t *testing.T) {
+	t.Parallel()
+	runRingLoad(t, 1, func(l *ringLoad) {
+		l.runShare(0.5, time.Second/2)
+		l.Network.SetBaseLatency(150 * time.Millisecond)
+		l.runShare(0.5, 2*time.Second)
+		result := l.runShare(0.5, time.Second)
+		count := 2 * int64(result.clockCallCount)
+		for _, batchCount := range result.counts.Traffic.Batches {
+			count += batchCount
+		}
+		if t.Log(result, result.clockCallCount, result.counts.Traffic.Batches); count/ringNodeCount > 900 {
+			t.Errorf("with round trips of 300 ms, a node has sent %d batches and calls in a second, expected at most 900", count/ringNodeCount)
+		}
+	})
+}
