@@ -30,7 +30,8 @@
 //
 // Raft is never ticked. A node ticks every 100 ms and sends one batch to each peer, with a
 // heartbeat and a claim for each group that it leads. Timeouts count ticks, so a process that is
-// paused or starved does not declare its peers dead. No answer depends on a clock.
+// paused or starved does not declare its peers dead. timeout.go lengthens them under overload, and
+// pacing.go lets batches to distant peers wait for each other. No answer depends on a clock.
 //
 // A node that has sent and received only claims for 2 s is idle, and skips 4 of 5 ticks. Each batch
 // says how many ticks its sender skips next, and the recipient adds them to the timeout.
