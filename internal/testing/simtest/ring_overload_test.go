@@ -38,27 +38,27 @@ func (l *ringLoad) delayTraffic(machine *simcluster.Machine, stall time.Duration
 
 func TestStagedBytesStayBoundedWhenAllNodesStall(t *testing.T) {
 	t.Parallel()
-	runRingLoad(t, 1, func(l *ringLoad) {
+	runRingLoad(t, func(l *ringLoad) {
 		l.repeatStalls(l.Machines, 500*time.Millisecond, 500*time.Millisecond, pauseProcess)
 		l.runShare(1, 2*time.Second)
 		result := l.runShare(1, 2*time.Second)
 		sizes := result.counts.BytesByCode
-		if t.Log(result); sizes[1] > (sizes[2]+sizes[3])/2 || result.journalRatio > 3.8 || result.failureCount > 0 {
-			t.Error("expected at most a third of the bytes as copies, a journal ratio of at most 3.8, and no failure")
+		if l.T.Log(result); sizes[1] > (sizes[2]+sizes[3])/2 || result.journalRatio > 3.8 || result.failureCount > 0 {
+			l.T.Error("expected at most a third of the bytes as copies, a journal ratio of at most 3.8, and no failure")
 		}
 	})
 }
 
 func TestElectionsEndWhenAllLinksStall(t *testing.T) {
 	t.Parallel()
-	runRingLoad(t, 1, func(l *ringLoad) {
+	runRingLoad(t, func(l *ringLoad) {
 		stop := l.repeatStalls(l.Machines, 700*time.Millisecond, 2*time.Second, l.delayTraffic)
 		l.runShare(0.05, 8*time.Second)
 		before := l.coverage["started leading"]
 		l.runShare(0.05, 10*time.Second)
 		electionCount := l.coverage["started leading"] - before
-		if t.Log(electionCount, "elections"); electionCount > 24 {
-			t.Error("expected at most 24")
+		if l.T.Log(electionCount, "elections"); electionCount > 24 {
+			l.T.Error("expected at most 24")
 		}
 
 		// The longer timeouts still allow a failover within its limit.
@@ -70,15 +70,15 @@ func TestElectionsEndWhenAllLinksStall(t *testing.T) {
 			l.Machines[7].Process.Pause()
 		})
 		result := l.runShare(0.1, 2*time.Second)
-		if t.Log(result); getPercentile(result.putLatencies, 100) > 1500*time.Millisecond || result.failureCount > 0 {
-			t.Error("expected no put above 1.5 s, and no failure")
+		if l.T.Log(result); getPercentile(result.putLatencies, 100) > 1500*time.Millisecond || result.failureCount > 0 {
+			l.T.Error("expected no put above 1.5 s, and no failure")
 		}
 	})
 }
 
 func TestLateConfirmationsDoNotMultiplyBatches(t *testing.T) {
 	t.Parallel()
-	runRingLoad(t, 1, func(l *ringLoad) {
+	runRingLoad(t, func(l *ringLoad) {
 		l.runShare(0.5, time.Second/2)
 		l.Network.SetBaseLatency(150 * time.Millisecond)
 		l.runShare(0.5, 2*time.Second)
@@ -87,8 +87,8 @@ func TestLateConfirmationsDoNotMultiplyBatches(t *testing.T) {
 		for _, batchCount := range result.counts.Traffic.Batches {
 			count += batchCount
 		}
-		if t.Log(result, result.clockCallCount, result.counts.Traffic.Batches); count/ringNodeCount > 900 {
-			t.Errorf("with round trips of 300 ms, a node has sent %d batches and calls in a second, expected at most 900", count/ringNodeCount)
+		if l.T.Log(result, result.clockCallCount, result.counts.Traffic.Batches); count/ringNodeCount > 900 {
+			l.T.Errorf("with round trips of 300 ms, a node has sent %d batches and calls in a second, expected at most 900", count/ringNodeCount)
 		}
 	})
 }

@@ -56,7 +56,12 @@ type ringResult struct {
 	journalRatio float64
 }
 
-func runRingLoad(t *testing.T, seed uint64, scenario func(l *ringLoad)) {
+func runRingLoad(t *testing.T, scenario func(l *ringLoad)) {
+	t.Helper()
+	runSeeds(t, 1, 1, func(t *testing.T, seed uint64) { runRingSeed(t, seed, scenario) })
+}
+
+func runRingSeed(t *testing.T, seed uint64, scenario func(l *ringLoad)) {
 	t.Helper()
 	load := &ringLoad{}
 	options := simcluster.Options{Seed: seed, NodeCount: ringNodeCount, ShardCount: 4 * ringNodeCount, IsThrottled: true}
@@ -158,7 +163,7 @@ func (r *ringResult) String() string {
 
 func TestRingTrafficIsBoundedAtAnyLoad(t *testing.T) {
 	t.Parallel()
-	runRingLoad(t, 1, func(l *ringLoad) {
+	runRingLoad(t, func(l *ringLoad) {
 		for _, test := range []struct {
 			share    float64
 			duration time.Duration
@@ -173,9 +178,9 @@ func TestRingTrafficIsBoundedAtAnyLoad(t *testing.T) {
 				rate += float64(count) / nodeSeconds
 				description += fmt.Sprintf(", %v %.0f", replication.TrafficKind(kind), float64(count)/nodeSeconds)
 			}
-			t.Logf("share %v: %.0f a second (%s); %v", test.share, rate, description, result)
+			l.T.Logf("share %v: %.0f a second (%s); %v", test.share, rate, description, result)
 			if rate > test.maxRate || result.failureCount > 0 || getPercentile(result.putLatencies, 99) > 40*time.Millisecond {
-				t.Errorf("share %v: expected at most %v a second, no failure and a put p99 of at most 40 ms", test.share, test.maxRate)
+				l.T.Errorf("share %v: expected at most %v a second, no failure and a put p99 of at most 40 ms", test.share, test.maxRate)
 			}
 		}
 	})
