@@ -13,7 +13,9 @@ Four rules multiplied the attempts, and overload triggered each:
 
 - Requests wait in the router. One task for each shard sends an empty, relayed write to the replicas in turn (`router/leader_search.go`). Its success wakes all of them.
 - A replica holds that query for up to 150 ms, until it reaches a leader. A node of level 3 answers at once, and the queries are then 10 ms apart.
-- A ping is late after 8 times the router's median ping, between 50 and 350 ms. The watch of a put starts after half of that.
+- A ping is late after 8 times the router's median ping, between 50 and 350 ms.
+- The watch of a put starts after 4 times the median put, between 25 and 175 ms. So a put that starts within about 200 ms before a new term may lack its proof, where that was 75 ms.
+  It is then refused only if its key is changed at the same time.
 - A leader holds its refusal for up to 150 ms of a transfer. A put that its leader calls unavailable backs off to 50 ms, like any other request.
 
 ## Result
@@ -28,6 +30,9 @@ Four rules multiplied the attempts, and overload triggered each:
 
 Those twelve seeds had a hold of 100 to 300 ms. The second row is the ping timeout's gain. The search alone did not improve the first row: its worst seed had 1.55 payloads until leaders held their refusals in a transfer.
 What remains in the third row is mostly the five queries of a put's watch, which order it across the election.
+
+The watch first followed the median ping. On 48 machines a ping took a sixth of a put's time, and a node still sent 43 pings a second. With commits of ten round trips,
+500 puts to 40 slides in the simulation caused 250 pings, and with this change alone 27 to 34. In `TestWritesThatWaitForAnElectionReachNoFollower`, 100 writes reached followers 1,800 to 3,000 times, and now never.
 
 ## What failed
 

@@ -19,11 +19,19 @@ import (
 // answerValidity is how long an answer of the leader saves the watch a ping.
 const answerValidity = pingValidity / 2
 
-// getWatchInterval grows with the time of a ping, or most writes of a slow cluster would cause one.
+// getWatchInterval exceeds the time of most writes, because each longer one causes a ping.
 func (r *Router) getWatchInterval() time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.pingTime.getTimeout(r.scheduler.Now()) / 2
+	return r.writeTimeout.getTimeout(r.scheduler.Now()) / 2
+}
+
+// recordWriteTime takes the time at which a watched write has sent its successful attempt.
+func (r *Router) recordWriteTime(sentAt time.Duration) {
+	now := r.scheduler.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.writeTimeout.addCall(now-sentAt, now)
 }
 
 // leaderWatch collects those answers for one shard. Writes are numbered in the order of their starts.

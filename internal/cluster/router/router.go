@@ -76,7 +76,8 @@ type Router struct {
 	isRefreshingMap   bool
 	nextMapRefresh    time.Duration
 	requiresPingUntil time.Duration
-	pingTime          pingTimeEstimate
+	// A request waits for pingTimeout before it searches for another leader. writeTimeout is that of the watched writes.
+	pingTimeout, writeTimeout adaptiveTimeout
 	// timeoutCount is the number of requests that have timed out in uploadWindow. That of a shardState counts all of its requests.
 	timeoutCount int
 }
@@ -262,7 +263,7 @@ func (r *Router) startPing(node *clustermap.Node) {
 	if state.isPinging || pingedAt < state.nextPing {
 		return
 	}
-	state.isPinging, state.pingDueAt = true, pingedAt+r.pingTime.getTimeout(pingedAt)
+	state.isPinging, state.pingDueAt = true, pingedAt+r.pingTimeout.getTimeout(pingedAt)
 	r.scheduler.Go(func() {
 		_, err := r.transport.Call(context.Background(), node.Address, rpc.MethodPing, 2*rpc.SilenceTimeout)
 		r.mutex.Lock()
@@ -273,7 +274,7 @@ func (r *Router) startPing(node *clustermap.Node) {
 			state.nextPing = now + pingInterval
 		} else {
 			state.responsiveUntil = now + pingValidity
-			r.pingTime.addPing(now-pingedAt, now)
+			r.pingTimeout.addCall(now-pingedAt, now)
 		}
 	})
 }

@@ -234,6 +234,9 @@ func (w *writeState) run() (*wire.Reader, error) {
 			if w.write.MutationCount == 1 && w.write.Size < largeWriteSize {
 				w.router.Governor.RecordLatency(admission.GatewayWrite, max(w.router.scheduler.Now()-sentAt-roundDelay, 0))
 			}
+			if w.watched.watch != nil {
+				w.router.recordWriteTime(sentAt)
+			}
 			return result.reader, nil
 		case result.Status == protocol.StatusInterrupted:
 			if w.isAmbiguous = true; !w.wasInterrupted {

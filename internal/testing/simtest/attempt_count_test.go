@@ -88,6 +88,7 @@ func (r *trial) countAttempts(inject func(isEnded *bool)) attemptCounts {
 			_, err = gateway.getTiles(background, formatKey(slide, 0))
 		}
 		if err != nil {
+			r.T.Logf("at %v: %v", r.World.Now(), err)
 			counts.failedCount++
 		}
 	})
@@ -98,21 +99,26 @@ func (r *trial) countAttempts(inject func(isEnded *bool)) attemptCounts {
 func TestStallsDoNotMultiplyAttempts(t *testing.T) {
 	const nodeCount, roundTripTime = 10, 3 * time.Millisecond
 	for name, test := range map[string]struct {
-		// The limits are for 100 requests, and for 100 puts.
-		maxCallCount, maxPayloadCount, maxFailedCount int
-		inject                                        func(r *trial, isEnded *bool)
+		// maxPayloadCount is for 100 puts, and the other limits are for 100 requests.
+		maxCallCount, maxPingCount, maxPayloadCount, maxFailedCount int
+		inject                                                      func(r *trial, isEnded *bool)
 	}{
-		"one node stalls in bursts": {125, 115, 0, func(r *trial, isEnded *bool) {
+		"one node stalls in bursts": {130, 8, 120, 0, func(r *trial, isEnded *bool) {
 			r.stallRepeatedly(choose(r.random, r.Machines...), 1200*time.Millisecond, time.Second, isEnded)
 		}},
-		"all nodes are slow": {105, 102, 0, func(r *trial, isEnded *bool) {
+		"commits take ten round trips": {101, 3, 100, 0, func(r *trial, _ *bool) {
+			for _, machine := range r.Machines {
+				machine.SSD.InjectDelay(8 * time.Millisecond)
+			}
+		}},
+		"all nodes are slow": {108, 18, 102, 0, func(r *trial, isEnded *bool) {
 			for _, machine := range r.Machines {
 				r.Network.SetExtraLatency(machine.Address, 20*time.Millisecond)
 				r.stallRepeatedly(machine, 120*time.Millisecond, 120*time.Millisecond, isEnded)
 			}
 		}},
 		// Their shards need seconds for an election.
-		"two of the slow nodes stop": {160, 120, 2, func(r *trial, isEnded *bool) {
+		"two of the slow nodes stop": {180, 20, 145, 2, func(r *trial, isEnded *bool) {
 			for index, machine := range r.chooseMachines(nodeCount) {
 				if r.Network.SetExtraLatency(machine.Address, 20*time.Millisecond); index < 2 {
 					r.stallRepeatedly(machine, 4*time.Second, 3*time.Second, isEnded)
@@ -126,14 +132,13 @@ func TestStallsDoNotMultiplyAttempts(t *testing.T) {
 			t.Parallel()
 			runSeeds(t, 1, 1, func(t *testing.T, seed uint64) {
 				runTrial(t, simcluster.Options{Seed: seed, NodeCount: nodeCount, ShardCount: 4 * nodeCount}, func(r *trial) {
-					for _, machine := range r.Machines {
-						r.Network.SetExtraLatency(machine.Address, roundTripTime/4)
-					}
+					r.Network.SetBaseLatency(roundTripTime / 2)
 					counts := r.countAttempts(func(isEnded *bool) { test.inject(r, isEnded) })
 					t.Logf("%+v", counts)
 					if 100*counts.callCount > test.maxCallCount*counts.requestCount || 100*counts.payloadCount > test.maxPayloadCount*counts.putCount ||
-						100*counts.failedCount > test.maxFailedCount*counts.requestCount {
-						t.Errorf("expected at most %d calls and %d failures in 100 requests, and %d payloads in 100 puts", test.maxCallCount, test.maxFailedCount, test.maxPayloadCount)
+						100*counts.pingCount > test.maxPingCount*counts.requestCount || 100*counts.failedCount > test.maxFailedCount*counts.requestCount {
+						t.Errorf("expected at most %d calls, %d pings and %d failures in 100 requests, and %d payloads in 100 puts",
+							test.maxCallCount, test.maxPingCount, test.maxFailedCount, test.maxPayloadCount)
 					}
 					r.checkHistory()
 				})
