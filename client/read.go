@@ -76,7 +76,7 @@ func (c *Client) StartReadFor(accessKey, bucket, key string, isInfoOnly bool, ha
 }
 
 // StartReadWithin is StartReadFor for a request that may wait in order to share a packet with others: for
-// burstDuration, or for half of the shard's latency while that has earlier requests.
+// burstDuration, or for up to the shard's latency while that has earlier requests.
 func (c *Client) StartReadWithin(burstDuration time.Duration, accessKey, bucket, key string, isInfoOnly bool, handler func(*Result)) {
 	single := &struct {
 		shardRead

@@ -12,7 +12,7 @@ A viewport brings each of ten gateways 3.5 reads for one leader, within a few mi
 | Hold reads while one is in flight, as Nagle's algorithm does | Rejected on paper: it doubles the latency of a cold viewport. |
 | Hold them until the next aligned round | Rejected on paper. It splits a viewport at the boundary, and the machines' clocks differ by more than a period, so the leader would get it over 8 ms instead of 3. |
 | Merge them into one batch request | Rejected on paper. Each read has its own credential, cached copy and retry, and the leader would take 3.5 scattered keys for a random sample. |
-| A window of half the gateway's fastest read | First version (4a962c64). It was too short, at 1 to 2 ms, and did not react to a busy leader. |
+| A window of half the gateway's fastest read | First version (4a962c64). It was probably too short, at 1 to 2 ms, and did not react to a busy leader. |
 | **That, lengthened by the shard's own latency, with grouped responses** | Chosen (778003b8). A leader that falls behind gets fewer and larger packets. |
 | The same for puts | Not built. A scanner sends one gateway 15 puts a second at the peak, so by calculation a wait of 16 ms would save 11% of their packets. |
 
@@ -26,6 +26,10 @@ A viewport brings each of ten gateways 3.5 reads for one leader, within a few mi
 | Writes of responses | 0.71 | 0.65 | 0.46 |
 
 At 5% of the peak, requests still took 0.85 writes each. We guessed that a read at the gateway's own shard, at under 1.5 ms, kept switching the window off, and lowered that threshold to 1 ms.
+
+A trace of each read's decision then showed two other causes. The test of [aligned rounds](aligned-rounds.md) for phases refused the first read of most viewports, whose connection is not idle; reads now need only the evidence of spare connections.
+And a scan of the same shard kept viewports from being held, so a burst now pays if one in three has company. A latency above 16 ms also counts whole instead of half.
+Together, on six starved local nodes at half the peak, these took requests from 77 to 49 packets a second and responses from 67 to 52, in one simultaneous pair. At a tenth of the peak they gained nothing.
 
 **Cost.** At 5% of the peak, the median viewport took 16 ms against the control's 14, on other hosts. On one machine, reads under 1 ms keep the window off.
 

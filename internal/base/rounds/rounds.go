@@ -85,6 +85,15 @@ func (d *Detector) AddRequest(now, connectionIdleTime time.Duration) (mayWait bo
 	return d.isAligned || isSpare
 }
 
+// AddUnalignedRequest is AddRequest for a request whose wait does not end in a fixed phase. Only spare connections count.
+func (d *Detector) AddUnalignedRequest(now, connectionIdleTime time.Duration) (mayWait bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	isSpare := connectionIdleTime >= spareTime
+	d.updateSpareConnections(now, isSpare)
+	return isSpare || d.hasSpareConnections
+}
+
 func (d *Detector) updateSpareConnections(now time.Duration, isSpare bool) {
 	if slot := now / slotTime; slot > d.slot {
 		d.slot, d.spareSlots = slot, d.spareSlots<<(slot-d.slot)

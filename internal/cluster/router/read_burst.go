@@ -10,10 +10,12 @@ import (
 
 const (
 	// maxLoneCount bounds readBurst.loneCount. A shard's reads are held while that is below half of it.
-	maxLoneCount = 4
+	maxLoneCount = 6
 	// A shard is congested while congestedReadCount reads are in flight, and they take congestedLatency on average.
 	congestedReadCount, congestedLatency = 8, 16 * time.Millisecond
 	maxBurstDuration                     = 32 * time.Millisecond
+	// idleLatency is the part of a long latency that does not lengthen a burst.
+	idleLatency = congestedLatency / 2
 	// latencySmoothing is about the number of reads in readBurst.meanLatency.
 	latencySmoothing = 8
 )
@@ -24,7 +26,7 @@ type readBurst struct {
 	mutex     sync.Mutex
 	endsAt    time.Duration
 	readCount int
-	// loneCount rises with each burst of one read, such as those of a slow scan, and falls with each longer one.
+	// loneCount rises with each burst of one read, such as those of a slow scan, and falls twice as fast with each longer one.
 	loneCount int
 	held      []*Read
 	// inFlightCount and meanLatency describe the first attempts that are not held.
@@ -37,7 +39,7 @@ type readBurst struct {
 func (b *readBurst) getDuration(read *Read) time.Duration {
 	switch {
 	case read.BurstDuration > 0 && b.inFlightCount > 0:
-		return max(read.BurstDuration, min(b.meanLatency/2, maxBurstDuration))
+		return max(read.BurstDuration, min(max(b.meanLatency/2, b.meanLatency-idleLatency), maxBurstDuration))
 	case b.inFlightCount >= congestedReadCount && b.meanLatency >= congestedLatency:
 		return min(b.meanLatency/4, maxBurstDuration)
 	}
@@ -57,7 +59,7 @@ func (b *readBurst) addRead(read *Read, now time.Duration) (isHeld bool, delay t
 		if b.readCount == 1 {
 			b.loneCount = min(b.loneCount+1, maxLoneCount-1)
 		} else {
-			b.loneCount = max(b.loneCount-1, 0)
+			b.loneCount = max(b.loneCount-2, 0)
 		}
 		if b.endsAt, b.readCount, isHeld = now+duration, 1, b.loneCount < maxLoneCount/2; isHeld {
 			delay = duration

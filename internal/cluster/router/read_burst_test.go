@@ -52,7 +52,7 @@ func (c *testCluster) sendReads(t *testing.T, latency, burstDuration time.Durati
 		}}, DefaultTimeout)
 	}
 	sched.Sleep(c.process, time.Second)
-	maxDelay := max(burstDuration, min(latency/2, maxBurstDuration)) + time.Millisecond // The simulation's timers are late.
+	maxDelay := max(burstDuration, min(max(latency/2, latency-idleLatency), maxBurstDuration)) + time.Millisecond // The simulation's timers are late.
 	if len(delays) != len(pauses) || slices.Max(delays) > maxDelay || c.router.getShardState(1).burst.inFlightCount != 0 {
 		t.Errorf("%d reads ended after the delays %v, expected at most %v", len(pauses), delays, maxDelay)
 	}
@@ -66,8 +66,8 @@ func TestReadsOfAViewportShareAPacketAndThoseOfAScanDoNotWait(t *testing.T) {
 		if packetCount, _ := c.sendReads(t, 0, testBurstDuration, viewports...); packetCount != 10 {
 			t.Errorf("10 viewports took %d packets, expected 10", packetCount)
 		}
-		if _, delays := c.sendReads(t, 0, testBurstDuration, slices.Repeat([]time.Duration{5 * testBurstDuration}, 20)...); slices.Max(delays[2:]) > 0 {
-			t.Errorf("a scan had the delays %v, expected none after two reads", delays)
+		if _, delays := c.sendReads(t, 0, testBurstDuration, slices.Repeat([]time.Duration{5 * testBurstDuration}, 20)...); slices.Max(delays[3:]) > 0 {
+			t.Errorf("a scan had the delays %v, expected none after three reads", delays)
 		}
 		if packetCount, _ := c.sendReads(t, 0, testBurstDuration, viewports...); packetCount > 2*4+8 {
 			t.Errorf("10 viewports after a scan took %d packets, expected one each after the first two", packetCount)
@@ -97,7 +97,7 @@ func TestSlowerLeaderGetsFewerPackets(t *testing.T) {
 		minPacketCount, maxPacketCount int
 	}{
 		{5 * time.Millisecond, testBurstDuration, 450, 550},
-		{20 * time.Millisecond, testBurstDuration, 150, 250},
+		{20 * time.Millisecond, testBurstDuration, 130, 200},
 		{200 * time.Millisecond, testBurstDuration, 50, 130},
 		{10 * time.Millisecond, 0, 1000, 1000},
 		{200 * time.Millisecond, 0, 50, 200},

@@ -32,12 +32,12 @@ type readDelays struct {
 	sampleCount       int
 }
 
-// getBurstDuration takes the arguments of rounds.Detector.AddRequest.
+// getBurstDuration takes the arguments of rounds.Detector.AddUnalignedRequest.
 func (d *readDelays) getBurstDuration(clientHash uint8, now, connectionIdleTime time.Duration) time.Duration {
 	d.mutex.Lock()
 	delay := d.delay
 	d.mutex.Unlock()
-	if delay < minReadDelay || !d.detectors[clientHash].AddRequest(now, connectionIdleTime) {
+	if delay < minReadDelay || !d.detectors[clientHash].AddUnalignedRequest(now, connectionIdleTime) {
 		return 0
 	}
 	return delay

@@ -22,3 +22,14 @@ func TestReadDelayFollowsTheFastestReadAndSparesAClosedLoop(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstReadOfAViewportMayWaitOnABusyConnection(t *testing.T) {
+	delays := readDelays{delay: maxReadDelay}
+	for index := range time.Duration(100) {
+		now := index * 200 * time.Millisecond
+		if delay := delays.getBurstDuration(0, now, time.Millisecond); index > 3 && delay != maxReadDelay {
+			t.Fatalf("the first read of viewport %d has the delay %v, expected %v", index, delay, maxReadDelay)
+		}
+		delays.getBurstDuration(0, now, time.Second)
+	}
+}
