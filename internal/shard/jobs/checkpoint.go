@@ -106,6 +106,8 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	isDue := c.pacer.Observe(observation) || c.isRequested || c.needsBase
 	isOverdue := c.isOverwriteOverdue(status, observation.FreeDelay == 0, clusterMap.Settings.ReclaimTime)
 	backlog := c.getBacklog(status)
+	// The pacer knows only this term.
+	isDue = isDue || backlog.Lag >= checkpoint.MaxDelay
 	isRecovered := c.isFirstRunOfGenerationDue()
 	isMapDue := c.observeMap(clusterMap)
 	if !c.runner.canStart(jobCheckpoint) {

@@ -47,12 +47,17 @@ func (c *Checkpointer) getBacklog(status state.CheckpointStatus) checkpoint.Back
 	return backlog
 }
 
-// getInheritedLag bounds the age of the changes of earlier terms, whose seals have no stored time. Without a
-// checkpoint it is the uptime of the replica.
-func (c *Checkpointer) getInheritedLag(manifest *checkpoint.Manifest) time.Duration {
-	if !manifest.HasRecords() {
-		return c.term.Now() - c.state.GetSegments().GetLoadTime()
-	}
+// getInheritedLag bounds the age of the changes of earlier terms and of a split's parent, whose seals have no stored time.
+// Without a checkpoint it is the age of the oldest bucket.
+func (c *Checkpointer) getInheritedLag(manifest *checkpoint.Manifest) (lag time.Duration) {
 	now, _ := c.term.Clock.Read()
-	return getTimeSince(manifest.Time, now.Timestamp)
+	if manifest.HasRecords() {
+		return getTimeSince(manifest.Time, now.Timestamp)
+	}
+	for _, bucket := range c.term.Maps.GetMap().Buckets {
+		if lag = max(lag, getTimeSince(bucket.CreatedAt.UnixMilli(), now.Timestamp)); lag >= checkpoint.MaxDelay {
+			break
+		}
+	}
+	return lag
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
@@ -77,9 +76,6 @@ func (v SegmentView) GetPageSize() int { return v.machine.SegmentCacheCount }
 
 // GetTotals needs the lock.
 func (v SegmentView) GetTotals() SegmentTotals { return v.machine.segments.summary.totals }
-
-// GetLoadTime returns the scheduler time at which the replica has loaded its state.
-func (v SegmentView) GetLoadTime() time.Duration { return v.machine.segments.loadedAt }
 
 // GetLastRepairIndex returns the last log index of the latest apply that has replaced chunks, or 0. It needs the lock.
 func (v SegmentView) GetLastRepairIndex() uint64 { return v.machine.segments.lastRepairIndex }

@@ -83,7 +83,7 @@ func checkRecoveryUnderLoad(t *testing.T, seed uint64, load unfundedLoad) {
 func TestSealedTilesReachACheckpointWhateverTheWriteBudget(t *testing.T) {
 	t.Parallel()
 	shapes := []recordShape{{6000, 16, 2000}, {400, 16, 200}, {1000, 900, 0}, {6000, 16, 1200}}
-	runSeeds(t, 0, 3, func(t *testing.T, seed uint64) {
+	runSeeds(t, 0, 4, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		checkRecoveryUnderLoad(t, seed, unfundedLoad{
 			recordShape: shapes[seed%uint64(len(shapes))], hasOverwrites: random.IntN(2) == 0, isSplit: random.IntN(2) == 0,
@@ -127,5 +127,25 @@ func TestRunsPastTheirDeadlineLeaveCompactionItsBudget(t *testing.T) {
 		r.WaitForStatus("the reclaim of the deleted tiles", reclaimTime, func(current *status.Status) bool {
 			return current.DeadBytes <= int64(len(keys)*mix.tileSize/20)
 		})
+	})
+}
+
+// The deletes earn no run and never pause, and no term lasts for checkpoint.MaxDelay.
+func TestLeaderChangesDoNotProlongTheWaitOfATrickleOfDeletes(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{ReclaimTime: time.Hour, ChunkSize: 32 << 10}}, func(r *trial) {
+		keys := r.putMixSlide(steadyMix{tileCount: 1000, tileSize: 1000}, 0)
+		r.Sleep(checkpointTime)
+		for index, key := range keys[:300] {
+			r.deleteKeyBatch([]string{key})
+			if voters := r.findShard(); index%40 == 39 && voters != nil {
+				if lag := r.GetStatus().CheckpointLagSeconds; lag > (checkpoint.MaxDelay + checkpointTime).Seconds() {
+					r.Fatalf("the checkpoint lags by %.0f s", lag)
+				}
+				voters[0].KillProcess()
+				voters[0].Start()
+			}
+			r.Sleep(time.Second)
+		}
 	})
 }

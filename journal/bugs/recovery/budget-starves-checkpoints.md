@@ -4,7 +4,7 @@
 - **Showed as:** `recover` found no checkpoint, and lost the whole shard. In the simulation the lag grew without end from 900 bytes of metadata on.
 - **Cause:** a run waited for the write budget. If its records cost more than its tiles earn, the deficit grows with each write.
 - **Fix:** the budget only delays a run. `Backlog.IsPastDeadline` ends the wait after 2 minutes, and that of an increment also after 16 MiB of writes, or before the key log of a large chain overflows.
-  A new leader counts from the last checkpoint, or without one from the start of its replica. Bases that only remove garbage stay budgeted, up to 32 records for each live one.
+  A new leader counts from the last checkpoint, or without one from the creation of the oldest bucket. Bases that only remove garbage stay budgeted, up to 32 records for each live one.
 
 ## No design has both
 
@@ -32,6 +32,8 @@ These runs end before a base is overdue. That adds a 15th to the checkpoints' co
 
 - A deadline of T/2 failed four tests of wear. Their tiles live for 30 s, so a delay really saves their records, and durability should not depend on T.
 - Charging the runs to the ledger would stop compaction for good, because the debt grows with the load. So a run beyond its allowance is committed without a charge, and the saved allowance pays for the next ones.
+- A shard without a checkpoint first counted from the start of its replica. The four seeds of the test passed, but 6 of 24 others lost the shard: leadership returned to a node that restarted every 48 s.
+- The pacer's own 2 minutes also began again in each term, so a trickle of deletes never reached a checkpoint under frequent changes of the leader. It now uses the same lag (`TestLeaderChangesDoNotProlongTheWaitOfATrickleOfDeletes`).
 - Not built: runs without merges. They would reach the limit on runs within days, and force bases that cost more.
 
 ## Tests
