@@ -50,3 +50,9 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 		})
 	}, nil
 }
+
+// countGatewayRequests must follow startGateway.
+func (p *process) countGatewayRequests() (total int64) {
+	p.gateway.VisitRequestCounts(func(_, _ string, count int64) { total += count })
+	return total
+}

@@ -52,6 +52,9 @@ func (n *Node) measureSelf(disks []chunkstore.DiskStatus) (measured health.Measu
 	if n.config.MeasureLoad != nil && n.Prober.IsMeasuringLatency() {
 		measured.CoreCount, measured.BytesPerSecond = n.config.MeasureLoad()
 	}
+	if n.config.countGatewayRequests != nil {
+		measured.GatewayRequestCount = n.config.countGatewayRequests()
+	}
 	if n.config.MeasureMachine != nil && n.Prober.IsMeasuringLatency() {
 		measured.BusyShare, measured.StolenShare = n.config.MeasureMachine(measured.CoreCount)
 	}

@@ -79,6 +79,8 @@ type Config struct {
 	GetAcceptedNodeSecret func() string
 	// MeasureLoad, if not nil, returns the load of the process since its last call. See health.Measurements.
 	MeasureLoad func() (coreCount, bytesPerSecond float64)
+	// countGatewayRequests is nil without a gateway.
+	countGatewayRequests func() int64
 	// MeasureMachine, if not nil, does so for the machine, on which the process has used coreCount.
 	MeasureMachine func(coreCount float64) (busyShare, stolenShare float64)
 	// Audit is nil if the node keeps no audit log.

@@ -212,6 +212,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	}
 	config.listCertificates, config.MeasureLoad = tlsConfigs.listCertificates, new(loadMeter).measureLoad
 	config.MeasureMachine = new(machineMeter).measureMachine
+	config.countGatewayRequests = p.countGatewayRequests
 	config.extendReport = func(report *status.NodeReport) {
 		p.service.AddTrends(report)
 		p.encryption.addToReport(report)

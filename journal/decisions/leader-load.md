@@ -35,3 +35,9 @@ A model of the planner with 600 nodes, 360 read slides and 1,200 scanners on ran
 | The target stays 8% below the source's former cost (kept) | 3,200; 3,300 | 267; 259 | 122; 112 |
 
 The third rule never moved a small shard from a machine with half its time stolen. One slide still has one leader, so its own load is the floor.
+
+## On 50 machines
+
+With 76378ad9 at the whole peak, moves took 19 map versions in 75 s, and the busiest node had 2.1 times the mean load before two nodes stopped. That run has no control for this change alone.
+Afterwards a node with twice the S3 requests of the others, and a quarter of its time stolen, inherited a slide with 2,600 reads a second and kept it: the cost had a constant for the gateway.
+A regression of that run gave 0.39 cores for 1,009 S3 requests and 0.23 for 1,000 tile reads, so the cost now has 1.7 for each request. A failure also starts a round of moves at once.

@@ -59,6 +59,10 @@ func balanceLeaders(current *state, placements [][]clustermap.NodeID, reports ma
 	}
 }
 
+func takesLeaderships(node *clustermap.Node) bool {
+	return node.IsInNormalService() && node.SheddingEvidence == ""
+}
+
 func newLeaderBalance(current *state, placements [][]clustermap.NodeID, reports map[clustermap.ShardID]GroupReport, loads *loadSurvey) *leaderBalance {
 	b := &leaderBalance{
 		loadSurvey: loads, current: current, reports: reports, placements: placements, leaders: make([]clustermap.NodeID, len(placements)),
@@ -66,7 +70,7 @@ func newLeaderBalance(current *state, placements [][]clustermap.NodeID, reports 
 	}
 	limit, isLarge := current.GetLeaderLimit(maxLeaderPercent), current.IsLarge()
 	for index := range current.Nodes {
-		if node := &current.Nodes[index]; node.IsInNormalService() && node.SheddingEvidence == "" {
+		if node := &current.Nodes[index]; takesLeaderships(node) {
 			b.limits[node.ID] = limit
 		}
 	}

@@ -21,8 +21,8 @@ const (
 	loadMoveInterval, minLoadStayTime = 3 * time.Second, 20 * time.Second
 	// maxLoadMoveCount limits the moves from one node in one version.
 	maxLoadMoveCount = 3
-	// baseLoadFactor times the mean load stands for a node's work as a gateway and a follower.
-	baseLoadFactor = 2
+	// gatewayRequestLoad is the load of one S3 request on its gateway. A node's work as a follower counts as the mean load.
+	gatewayRequestLoad = 1.7
 	// A node passes on load from these values, and if its cost is highCostRatio of the mean.
 	minMovingBusyShare, minMovingLoad = 0.4, 500
 	highCostRatio                     = 1.12
@@ -48,21 +48,42 @@ func (v *smoothValue) addSample(sample float64, now time.Duration) {
 	v.value, v.updatedAt, v.isSet = sample, now, true
 }
 
-// updateLoad returns the load of a shard after report, which follows previous.
-func updateLoad(previous *timedReport, report *GroupReport, now time.Duration) smoothValue {
-	load := previous.load
-	if previous.Term == report.Term && now-previous.receivedAt >= heartbeatInterval/2 && report.LoadTotal >= previous.LoadTotal {
-		load.addSample(float64(report.LoadTotal-previous.LoadTotal)/(now-previous.receivedAt).Seconds(), now)
+// addGrowth adds the rate of a counter that was previous at elapsed before now. A restarted counter adds nothing.
+func (v *smoothValue) addGrowth(previous, current int64, elapsed, now time.Duration) {
+	if elapsed >= heartbeatInterval/2 && current >= previous {
+		v.addSample(float64(current-previous)/elapsed.Seconds(), now)
 	}
-	return load
+}
+
+// nodeLoad smooths the health.Measurements of one node.
+type nodeLoad struct{ busyShare, stolenShare, gatewayRate smoothValue }
+
+// addHeartbeat takes the heartbeat before received, which may be nil, and the time since that.
+func (n *nodeLoad) addHeartbeat(previous, received *heartbeat, elapsed, now time.Duration) {
+	measured := &received.Measurements
+	n.stolenShare.addSample(measured.StolenShare, now)
+	if n.busyShare.addSample(measured.BusyShare, now); measured.BusyShare == 0 && n.busyShare.value < minMovingBusyShare/2 {
+		n.busyShare.value = 0
+	}
+	if previous != nil {
+		n.gatewayRate.addGrowth(previous.Measurements.GatewayRequestCount, measured.GatewayRequestCount, elapsed, now)
+	}
+}
+
+// followReport returns the successor of r.
+func (r timedReport) followReport(report GroupReport, now time.Duration) timedReport {
+	if r.Term == report.Term {
+		r.load.addGrowth(r.LoadTotal, report.LoadTotal, now-r.receivedAt, now)
+	}
+	return timedReport{GroupReport: report, receivedAt: now, load: r.load}
 }
 
 // loadSurvey is the loads at one time. Slices of shards are indexed by ShardID, and those of nodes by NodeID.
 type loadSurvey struct {
 	shardLoads []float64
-	// busyShares and stolenShares are those of health.Measurements.
-	busyShares, stolenShares []float64
-	now                      time.Duration
+	// These are the values of each nodeLoad.
+	busyShares, stolenShares, gatewayRates []float64
+	now                                    time.Duration
 	// isIncomplete means that the control leader has just started, so that a busy shard may seem idle.
 	isIncomplete bool
 	// isMoveDue allows changes of leaders for the sake of their loads.
@@ -75,7 +96,7 @@ type loadSurvey struct {
 
 func newLoadSurvey(current *state) *loadSurvey {
 	return &loadSurvey{
-		shardLoads: make([]float64, len(current.shardRecords)),
+		shardLoads: make([]float64, len(current.shardRecords)), gatewayRates: make([]float64, len(current.Nodes)+1),
 		busyShares: make([]float64, len(current.Nodes)+1), stolenShares: make([]float64, len(current.Nodes)+1),
 	}
 }
@@ -86,12 +107,12 @@ type loadSurveyor struct {
 	pinnedUntil           map[clustermap.ShardID]time.Duration
 }
 
-// surveyLoads has isMoveDue once in each loadMoveInterval, and only with mayMove.
-func (s *loadSurveyor) surveyLoads(l *leader, current *state, mayMove bool) *loadSurvey {
+// surveyLoads has isMoveDue once in each loadMoveInterval, and with isUrgent.
+func (s *loadSurveyor) surveyLoads(l *leader, current *state, isUrgent bool) *loadSurvey {
 	survey := newLoadSurvey(current)
 	survey.now, survey.pinnedUntil = l.config.Scheduler.Now(), s.pinnedUntil
 	survey.isIncomplete = survey.now < s.startedAt+downTimeout
-	if survey.isMoveDue = mayMove && !survey.isIncomplete && survey.now >= s.nextMoveAt; survey.isMoveDue {
+	if survey.isMoveDue = !survey.isIncomplete && (isUrgent || survey.now >= s.nextMoveAt); survey.isMoveDue {
 		s.nextMoveAt = survey.now + loadMoveInterval
 	}
 	l.mutex.Lock()
@@ -100,10 +121,18 @@ func (s *loadSurveyor) surveyLoads(l *leader, current *state, mayMove bool) *loa
 		survey.shardLoads[id] = l.reports[clustermap.ShardID(id)].load.value
 	}
 	for index := range current.Nodes {
-		observed := l.getSession(current, current.Nodes[index].ID)
+		observed := &l.getSession(current, current.Nodes[index].ID).load
+		survey.gatewayRates[index+1] = observed.gatewayRate.value
 		survey.busyShares[index+1], survey.stolenShares[index+1] = observed.busyShare.value, observed.stolenShare.value
 	}
 	return survey
+}
+
+// displacesLeaders reports whether changes take the leaderships of a node, whose busy shards then need a fitting voter at once.
+func displacesLeaders(current *state, changes *delta) bool {
+	return slices.ContainsFunc(changes.Nodes, func(record nodeRecord) bool {
+		return takesLeaderships(current.GetNode(record.ID)) && !takesLeaderships(&record.Node)
+	})
 }
 
 // sumLoads sets nodeLoads and their means, once the leaders are assigned.
@@ -132,7 +161,7 @@ func (b *leaderBalance) getSlowdown(id clustermap.NodeID) float64 {
 }
 
 func (b *leaderBalance) getCost(id clustermap.NodeID, addedLoad float64) float64 {
-	return (baseLoadFactor*b.meanLoad + b.nodeLoads[id] + addedLoad) * b.getSlowdown(id)
+	return (b.meanLoad + gatewayRequestLoad*b.gatewayRates[id] + b.nodeLoads[id] + addedLoad) * b.getSlowdown(id)
 }
 
 // isHarmless reports whether the load of shard cannot matter on the node with id. That includes a node that shares its machine.

@@ -29,7 +29,7 @@ func newLoadModel(t *testing.T, nodeCount int, seed uint64) *loadModel {
 		m.shardLoads[1+m.random.IntN(len(current.Shards))] += 500
 	}
 	for id := range m.survey.busyShares {
-		m.survey.busyShares[id] = 0.6
+		m.survey.busyShares[id], m.survey.gatewayRates[id] = 0.6, 1000
 	}
 	return m
 }
@@ -109,5 +109,33 @@ func TestLoadMovesNoLeaderWithoutNeed(t *testing.T) {
 		if count := m.runRounds(t, 5); count > 0 {
 			t.Errorf("with %s, %d leaderships move, expected none", name, count)
 		}
+	}
+}
+
+func TestBusyGatewayPassesOnItsOnlyBusyShard(t *testing.T) {
+	m := newLoadModel(t, 100, 1)
+	for id := range m.shardLoads {
+		m.shardLoads[id] = 200
+	}
+	const busyShard = 333
+	gateway := m.shardRecords[busyShard].Nodes[0]
+	m.shardLoads[busyShard], m.survey.gatewayRates[gateway] = 2500, 3000
+	if m.runRounds(t, 5); listLeaders(m.state)[busyShard] == gateway {
+		t.Errorf("node %d has three times the S3 requests of the others, and still leads the busiest shard", gateway)
+	}
+}
+
+func TestRatesSurviveNewTermsAndRestarts(t *testing.T) {
+	var report timedReport
+	var node nodeLoad
+	var previous *heartbeat
+	for second, count := range []int64{5000, 5100, 5200, 50, 150} {
+		now, received := time.Duration(second)*time.Second, &heartbeat{}
+		received.Measurements.GatewayRequestCount = count
+		node.addHeartbeat(previous, received, time.Second, now)
+		report, previous = report.followReport(GroupReport{Term: uint64(1 + second/3), LoadTotal: count}, now), received
+	}
+	if report.load.value != 100 || node.gatewayRate.value != 100 {
+		t.Errorf("the rates of the shard and the gateway are %v and %v, expected 100", report.load.value, node.gatewayRate.value)
 	}
 }

@@ -31,8 +31,7 @@ type session struct {
 	// unresponsiveSince is the time of that heartbeat, or of the start of the leader's observation.
 	unresponsiveSince time.Duration
 	mapVersion        uint64
-	// These smooth the health.Measurements of the heartbeats.
-	busyShare, stolenShare smoothValue
+	load              nodeLoad
 }
 
 type timedReport struct {
@@ -71,14 +70,11 @@ func (l *leader) recordHeartbeat(received *heartbeat, mapVersion uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	observed := l.getSession(current, node.ID)
+	observed.load.addHeartbeat(observed.last, received, now-observed.unresponsiveSince, now)
 	observed.last, observed.unresponsiveSince, observed.mapVersion = received, now, mapVersion
-	observed.stolenShare.addSample(received.Measurements.StolenShare, now)
-	if observed.busyShare.addSample(received.Measurements.BusyShare, now); received.Measurements.BusyShare == 0 && observed.busyShare.value < minMovingBusyShare/2 {
-		observed.busyShare.value = 0
-	}
 	for _, report := range received.Groups {
 		if previous := l.reports[report.Shard]; report.Term >= previous.Term {
-			l.reports[report.Shard] = timedReport{GroupReport: report, receivedAt: now, load: updateLoad(&previous, &report, now)}
+			l.reports[report.Shard] = previous.followReport(report, now)
 		}
 	}
 	if planned := planNodeState(*node, received, 0, current.Settings); !node.IsDemoted() && planned != *node &&
@@ -106,14 +102,14 @@ func (l *leader) runMonitor() {
 			return command{}, nil
 		}
 		l.logNodeChanges(current, changes)
-		return command{Delta: changes}, addPlacement(current, changes, l.getRecentReports(), surveyor.surveyLoads(l, current, false))
+		return command{Delta: changes}, addPlacement(current, changes, l.getRecentReports(), surveyor.surveyLoads(l, current, displacesLeaders(current, changes)))
 	}
 	var separator rackSeparator
 	planRacks := func(current *state) (command, error) {
 		return command{Delta: separator.planPositions(current)}, nil
 	}
 	planShards := func(current *state) (command, error) {
-		loads := surveyor.surveyLoads(l, current, true)
+		loads := surveyor.surveyLoads(l, current, false)
 		changes := planPlacement(current, l.getRecentReports(), loads)
 		if loads.moveCount > 0 {
 			l.config.Logger.Info("moving the leaderships of busy shards", "count", loads.moveCount)

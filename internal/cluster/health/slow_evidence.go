@@ -35,6 +35,8 @@ type Measurements struct {
 	// hypervisor has withheld. Both are 0 unless the process is the machine's main load.
 	BusyShare   float64 `json:"busy_share,omitempty"`
 	StolenShare float64 `json:"stolen_share,omitempty"`
+	// GatewayRequestCount is the number of S3 requests since the process started.
+	GatewayRequestCount int64 `json:"gateway_request_count,omitempty"`
 	// PauseCount is the number of the latest rounds of probes that have started late.
 	PauseCount int `json:"pause_count,omitempty"`
 }
