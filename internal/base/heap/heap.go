@@ -17,6 +17,13 @@ const (
 // KeepHeadroom makes each collection start after allocations of headroom plus baseGCPercent of
 // the live heap. A ballast would do that too, but the allocator sometimes zeroes it, which makes it resident.
 func KeepHeadroom(headroom uint64) {
+	// This waits for a running collection. That one would not free the object that triggers the next
+	// update, so the percentage for an empty heap would apply to its result, for a goal of gigabytes.
+	debug.SetGCPercent(-1)
+	updatePercent(headroom)
+}
+
+func updatePercent(headroom uint64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
 	metrics.Read(samples)
 	var liveSize uint64
@@ -25,5 +32,5 @@ func KeepHeadroom(headroom uint64) {
 	}
 	debug.SetGCPercent(baseGCPercent + int(100*headroom/max(liveSize, minLiveHeap)))
 	// The next collection frees the object. It has a pointer, so that it shares its memory with no other.
-	runtime.AddCleanup(new(*byte), KeepHeadroom, headroom)
+	runtime.AddCleanup(new(*byte), updatePercent, headroom)
 }
