@@ -36,6 +36,7 @@ type Sealer struct {
 	// activeThreshold is sealWindow.getActiveSize. A plan of an idle shard must cover that window, or it would cut each slide into parts that share stripes.
 	activeThreshold int
 	window          sealWindow
+	delay           sealDelay
 	stripeCapacity  int
 	minStripeBytes  int
 	isUnderPressure bool
@@ -105,9 +106,15 @@ func (s *Sealer) scheduleSeal() {
 	totals := s.state.GetTotals()
 	unselectedBytes := totals.StagedBytes - s.selections.sumBytes()
 	if !isSealDue(unselectedBytes, totals.StagedCount-s.selections.sumCounts(), s.threshold, s.stripeCapacity) || unselectedBytes <= s.retryBytes {
+		s.delay = sealDelay{}
 		return
 	}
 	if !s.canStartPlan() {
+		return
+	}
+	// Only a seal that is due by its size waits, and only while puts arrive and staging has space.
+	mayWait := unselectedBytes >= s.threshold && s.term.Now() < s.window.idleAt && !s.hasBacklog()
+	if mayWait && !s.delay.isOver(unselectedBytes-s.threshold, s.stripeCapacity, s.term.Now(), s.term.Scheduler.Random) {
 		return
 	}
 	var payloadIndexes []uint64
