@@ -16,7 +16,8 @@ The changes ran together. Each row is mostly changed by one of them, but the oth
 | Head p50; p99, ms | 7; 9, 6; 9 | 7; 9, 14; 22 | 7; 9, 13; 22 | 8; 9, 14; 22 |
 
 So it **costs** a busy node's puts and cached reads 6 ms at the median. On 50 machines at the peak the ring sent 545 batches a second, and 200 at 5%.
-With the transport's changes of the same time, all packets fell from 6,230 to 4,160 there, and from 1,435 to 547.
+On 270 machines at half the peak it sent 565.
+With the transport's changes of the same time, all packets on the 50 fell from 6,230 to 4,160, and from 1,435 to 547.
 
 ## Decisions
 
@@ -38,10 +39,13 @@ A change now seems up to 40 ms later than it is, against 24 under load before an
 |---|---|
 | The answer to a confirmation waits for the acknowledgement of the same round | It saves a fifth of the batches, and makes every read wait for two followers' SSDs. |
 | Placing a leader in the middle of its voters, so that responses share the next round's appends | It halves the peers, but a commit waits a whole period for that, and every shard would move. |
+| Rounds of 24 or 32 ms (`rounds.LongPeriod`) | Measured at half the peak: 428 or 316 messages a second, for a put p50 of 19 or 24 ms and a head p50 of 16 or 22. That saves under 0.05 cores. |
 | Pacing on a saturated fast network | Not measurable on the shared machine. |
 
 Four closed-loop connections on loopback, beside dd6750b1 on a busy machine, made 1,039, 1,486 and 1,431 puts a second against 1,050, 1,426 and 1,498,
 and 3,481, 3,584 and 3,907 gets against 3,572, 3,704 and 3,879. That binary also had the other changes of the time.
+With 512 connections and two threads for each node, the pacing commit alone made 13,344, 12,501 and 10,483 puts against its parent's 12,566, 12,318 and 10,380,
+and 17,529, 15,621 and 15,114 gets against 18,170, 15,552 and 15,235.
 
 Two seeds in seven of the random simulation have the 3 ms round trip. The new planted bug is `unordered-clock-samples`.
 
