@@ -44,8 +44,9 @@ The other three, each added alone to the middle column, in the row with a jitter
 
 ## Decision
 
-- A decode around a live node needs credit from the node's `AvoidanceBudget`, and memory that is free now. Otherwise the fetch waits for its target. A probe's silence no longer starts a decode.
-- Two cases need no credit, because something else bounds them. One is a rare demotion: one node, or one in 100. The other is a read that has taken 32 times the mean latency.
+- A decode around a live node needs credit from the node's `AvoidanceBudget`, and memory that is free now. Otherwise the fetch waits for its target.
+- Three cases need no credit, because something else bounds them. One is a rare demotion: one node, or one in 100. One is a read that has taken 32 times the mean latency.
+  The third is a node that ignores probes, while at most two do, and for twice as long as the slowest recent answer took.
 - Bulk decodes may use only the top eighth of the budget. One window of a scan costs up to 16 MB, which is all that viewports have.
 - Late reads are canceled by a one-way message that names their extent. Reads younger than 60 ms are not, because a packet costs more than they do.
 
@@ -60,6 +61,28 @@ With credit alone, such a viewer would wait for the slow node, and L7 forbids th
 - The means first covered all credentials. One whose viewports saturated the disks then lengthened the others' gathering and denied their promotions: their p99 in `TestViewportsGoAheadOfBulkReads` was 95 ms, and is 62 with a mean for each credential.
 - No read-ahead for bytes that were read and evicted within 10 s, as late tiles of a scan are in a backlog. With a mean delay of 1 s before the leader, bytes fell from 5.9 to 4.0, but chunk reads rose by 17%, and the dense sampler of that test lost half of its rate.
 - Holding the responses of single misses for up to 5 ms, until the shard's other misses were ready. On ten local nodes under the peak mix, socket writes for each response fell from 0.63 and 0.60 to 0.55 and 0.53. The transport's reply groups now do that.
+
+- Without any rule for silent nodes, a scan without credit, or a new leader with a high mean, waited 700 ms for a stopped node. That adds to a failover, and L4 allows 1.5 s for both.
+  With the third case above, the longest read with two of 22 stopped went from 845 to 309 ms (eight seeds). With all nodes stalled, its probes raise the messages for each tile from 0.051 to 0.072; they were 0.305 at first.
+- For a leader with two scans, whose bands exceed a cache of 10.5 MiB, the model reads 2.0 bytes for each byte served, as a real one did. Each attempt changed that by under 10%, made it worse, or cost more requests:
+  evicting fully served extents first, keeping unserved or decoded ones longer, smaller windows, and no read-ahead for gathered viewports. The default cache is 256 times as large.
+
+## Real processes
+
+22 throttled, RAM-backed nodes on a machine at a load of 77 to 169, with 2,500 viewport tiles a second for 15 s. Every node ran for 100 ms and was then stopped for 200 ms. No request failed.
+
+| Build | Bytes for each byte served | Chunk reads of hedges | Viewport p99, ms |
+|---|---|---|---|
+| Before | 2.54, 2.62, 2.69 | 3,430, 3,830, 3,624 | 1,171, 1,211, 1,359 |
+| The last column above; alternated with that | 1.24, 1.15, 1.16 | 962, 944, 722 | 889, 893, 1,029 |
+| With a mean for each credential | 1.26, 1.24 | 948, 1,052 | 936, 902 |
+| A late timer gets one more wait, because the leader itself was paused; alternated with that | 1.23, 1.13 | 582, 780 | 954, 872 |
+
+## Not built
+
+- **Reads of a hot slide at followers.** Without leases each read still needs a message to the leader, and the leader's cost is its packets. A second cache would also read the same ranges again.
+- **Decoding on another node.** After a loss on 50 machines, the busiest leader received about 100 MB/s, half of it inputs of decodes. A helper would spread those, but save no byte.
+- **Decoding only the requested tiles.** [Read-ahead](read-ahead.md#on-separate-machines) has the failure of smaller windows for decoded chunks.
 
 ## Waiting costs processor time
 

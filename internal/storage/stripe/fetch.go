@@ -117,7 +117,7 @@ func (f *fetch) readChunks() error {
 		defer func(startedAt time.Duration) { latency.ReadDecode.Record(scheduler.Now() - startedAt) }(scheduler.Now())
 	}
 	latency.CountHedge(f.hedgeCause)
-	if f.acquireMemory(timeout) {
+	if f.waitForMemory(timeout) {
 		f.nextRoute = f.readSources()
 	} else if !f.isComplete(f.getProgress()) {
 		return fmt.Errorf("%w: %w: no memory for a degraded read within %v", ErrUnreadable, chunkstore.ErrBusy, timeout)
@@ -133,6 +133,16 @@ func (f *fetch) getDecodeWeight() int64 {
 func (f *fetch) acquireMemory(timeout time.Duration) bool {
 	f.hasMemory = f.hasMemory || f.store.decodeMemory[f.priority].Acquire(uint64(f.flow), f.getDecodeWeight(), timeout)
 	return f.hasMemory
+}
+
+// waitForMemory is acquireMemory, but it ends early if the targets arrive.
+func (f *fetch) waitForMemory(timeout time.Duration) bool {
+	for ; timeout > maxHedgeCheckInterval && f.getProgress().pendingCount > 0; timeout -= maxHedgeCheckInterval {
+		if f.acquireMemory(maxHedgeCheckInterval) {
+			return true
+		}
+	}
+	return f.hasMemory || !f.isComplete(f.getProgress()) && f.acquireMemory(timeout)
 }
 
 func (f *fetch) releaseMemory() {

@@ -27,6 +27,20 @@ func (f *fetch) takeCredit(readCount int) bool {
 	return f.store.Avoidance.TakeCredit(kind, readCount*(admission.RequestCost+f.length), f.store.Scheduler.Now())
 }
 
+// isTargetStopped reports whether the node of a client's target has probably failed, before its connection does. It
+// starts the probe that decides this.
+func (f *fetch) isTargetStopped() bool {
+	node := f.clusterMap.GetNode(f.layout.Chunks[f.targets[0]].Node)
+	if node == nil {
+		return false
+	}
+	if observed := f.store.health.getNode(node.ID); max(observed.respondedAt, observed.reachedAt) > f.startedAt {
+		return false
+	}
+	minSilence, isDecisive := f.store.health.getFailureSilence()
+	return isDecisive && f.store.getUnresponsiveDuration(node) >= minSilence
+}
+
 // isDemotionRare reports whether so few live nodes have slow chunks that reads may treat them as failed.
 func isDemotionRare(clusterMap *clustermap.Map) bool {
 	slowCount := 0

@@ -16,6 +16,8 @@ const (
 	backgroundHedgeDelay = 5 * time.Second
 	// maxHedgeCheckInterval bounds the wait of a fetch whose hedge delay has fallen, or whose result is no longer needed.
 	maxHedgeCheckInterval = 100 * time.Millisecond
+	// minPauseTime exceeds the lateness of a timer on a node that has processor time.
+	minPauseTime = 5 * time.Millisecond
 	// transferTimePerByte extends the hedge delay of a long range, at 50 MB/s.
 	transferTimePerByte = 20 * time.Nanosecond
 	// One in diskSampleDivisor reads of a node with a slow disk is sent to it. No fetch waits for those.
@@ -41,7 +43,7 @@ func (f *fetch) readTargets() (hedgeCause string) {
 	case worstRank == sourceDown, f.isExhaustive, worstRank != sourceUp && (hasFailed || f.priority == chunkstore.PriorityBackground),
 		// A demoted node may answer sooner than a queue of decodes ends.
 		worstRank == sourceDemoted && f.acquireMemory(f.getHedgeDelay()),
-		worstRank == sourceUnresponsive && f.tryHedge():
+		worstRank == sourceUnresponsive && (f.tryHedge() || f.isTargetStopped()):
 		hedgeCause = rankCauses[worstRank]
 	}
 	for _, position := range f.targets {
@@ -63,7 +65,7 @@ func (f *fetch) readTargets() (hedgeCause string) {
 
 // waitForHedge is the wait of readTargets for the started targets of a client.
 func (f *fetch) waitForHedge() (hedgeCause string) {
-	for timeout := f.getHedgeDelay(); !f.waitForTargets(min(timeout, maxHedgeCheckInterval)); {
+	for timeout := f.getHedgeDelay(); !f.waitPastPause(min(timeout, maxHedgeCheckInterval)); {
 		progress := f.getProgress()
 		isBusy := errors.Is(progress.lastErr, chunkstore.ErrBusy)
 		// If all nodes are slow, the delay grows meanwhile, so that no decode adds to their load.
@@ -77,6 +79,8 @@ func (f *fetch) waitForHedge() (hedgeCause string) {
 			hedgeCause = causeSlow
 		case isBusy:
 			return ""
+		case f.isTargetStopped():
+			hedgeCause = causeSilent
 		case elapsed >= forcedHedgeRound*delay && f.acquireMemory(0):
 			hedgeCause = causeOverdue
 		}
@@ -90,6 +94,17 @@ func (f *fetch) waitForHedge() (hedgeCause string) {
 		}
 	}
 	return ""
+}
+
+// waitPastPause is waitForTargets, with one more wait if its timer is late. This node was then paused or short of
+// processor time, and may not have read a response that has arrived.
+func (f *fetch) waitPastPause(timeout time.Duration) bool {
+	deadline := f.store.Scheduler.Now() + timeout
+	if f.waitForTargets(timeout) {
+		return true
+	}
+	lateness := f.store.Scheduler.Now() - deadline
+	return lateness >= minPauseTime && f.getProgress().failedCount == 0 && f.waitForTargets(min(lateness, minHedgeDelay))
 }
 
 // tryHedge reports whether the fetch has the memory and the credit to decode around live nodes. It never waits,

@@ -5,6 +5,7 @@ import "stripeseal/internal/base/latency"
 // These are the reasons for which a fetch reads other chunks than its targets.
 const (
 	causeFailed     = "failed"
+	causeSilent     = "silent"
 	causeOverdue    = "overdue"
 	causeSlow       = "slow"
 	causeBackground = "background"

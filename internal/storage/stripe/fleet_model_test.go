@@ -1,7 +1,6 @@
 package stripe
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -37,13 +36,13 @@ const (
 	fleetCacheSize = 21 << 19
 	fleetRoundTrip = 3 * time.Millisecond
 	// fleetWarmUpTime precedes the faults and the measurement.
-	fleetWarmUpTime = 3 * time.Second
+	fleetWarmUpTime   = 3 * time.Second
+	fleetMeasuredTime = 10 * time.Second
 )
 
 // fleetConditions is the cluster of one run.
 type fleetConditions struct {
 	nodeCount int
-	duration  time.Duration
 	// meanJitter is the mean of the exponential delays of a gateway, of each request, and of each chunk read.
 	meanJitter time.Duration
 	// getDelay returns the time for which the node at index holds a request that arrives at now. It may be nil.
@@ -53,9 +52,8 @@ type fleetConditions struct {
 	// slowDiskCount nodes have one disk that takes slowSeekTime for each read.
 	slowDiskCount int
 	// slowSeekTime is also the time of all other disks if isEveryDiskSlow.
-	slowSeekTime               time.Duration
-	isEveryDiskSlow            bool
-	hasNoScans, hasNoViewports bool
+	slowSeekTime    time.Duration
+	isEveryDiskSlow bool
 }
 
 type fleetResult struct {
@@ -243,14 +241,12 @@ func (m *fleetModel) startClients() {
 	for index := range 20 * len(viewers) {
 		m.moveViewer(&viewers[index%len(viewers)])
 	}
-	if !m.hasNoViewports {
-		arrivals.startArrivals(fleetTileRate/dataset.ViewportTileCount, func() {
-			viewer := &viewers[m.clientRandom.IntN(len(viewers))]
-			m.moveViewer(viewer)
-			m.readViewport(*viewer)
-		})
-	}
-	for scan := 0; scan < fleetScanCount && !m.hasNoScans; scan++ {
+	arrivals.startArrivals(fleetTileRate/dataset.ViewportTileCount, func() {
+		viewer := &viewers[m.clientRandom.IntN(len(viewers))]
+		m.moveViewer(viewer)
+		m.readViewport(*viewer)
+	})
+	for scan := range fleetScanCount {
 		index := scan * fleetSlideTileCount / fleetScanCount
 		arrivals.startArrivals(fleetTileRate/fleetScanCount, func() {
 			index = (index + 1) % fleetSlideTileCount
@@ -288,7 +284,7 @@ func runFleetModel(t *testing.T, seed uint64, conditions fleetConditions) (resul
 		for index := range m.demotedCount {
 			cluster.clusterMap.Nodes[index].Demotion.Fault = clustermap.FaultSlow
 		}
-		sched.Sleep(process, cmp.Or(m.duration, 10*time.Second))
+		sched.Sleep(process, fleetMeasuredTime)
 		tileCount := float64(m.tileCount)
 		result = fleetResult{
 			longestRead: m.longestRead, messagesPerTile: float64(m.messageCount) / tileCount, seeksPerTile: float64(m.seekCount) / tileCount,

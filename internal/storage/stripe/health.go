@@ -24,6 +24,8 @@ type nodeHealth struct {
 	isProbing bool
 	// reachedAt is when a probe was last answered.
 	reachedAt time.Duration
+	// probeLatency is the round trip of that probe.
+	probeLatency time.Duration
 
 	failingUntil, slowUntil time.Duration
 	// rankedEpoch is the node's StorageEpoch at the last getWriteRank, or 0.

@@ -34,12 +34,30 @@ func (s *store) getUnresponsiveDuration(node *clustermap.Node) (silence time.Dur
 			}
 			s.health.updateNode(node.ID, func(observed *nodeHealth, now time.Duration) {
 				if observed.isProbing = false; err == nil {
-					observed.reachedAt = now
+					observed.reachedAt, observed.probeLatency = now, now-observed.probedAt
 				}
 			})
 		})
 	}
 	return silence
+}
+
+// getFailureSilence returns the time without an answer to a probe that tells a failed node from a slow one. No time
+// does while over maxAvoidedChunkCount nodes ignore probes.
+func (h *health) getFailureSilence() (minSilence time.Duration, isDecisive bool) {
+	now, silentCount := h.scheduler.Now(), 0
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	minSilence = probeHedgeDelay
+	for _, node := range h.nodes {
+		if node.isProbing && now-max(node.probedAt, node.respondedAt) >= minHedgeDelay {
+			silentCount++
+		}
+		if now-node.reachedAt < avoidanceTime {
+			minSilence = max(minSilence, 2*node.probeLatency)
+		}
+	}
+	return minSilence, silentCount <= maxAvoidedChunkCount
 }
 
 // probeQuietNodes requires a recent answer from the destinations of a stripe that has no spare node.

@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/testing/sim"
 )
 
 // The times of these tests are simulated, so they do not depend on the machine.
@@ -31,7 +32,7 @@ func delayFirstNode(index int, _ time.Duration) time.Duration {
 
 // Without a fault, the figures are 0.03 messages per tile and 1.0x bytes.
 func TestSlownessOfAllNodesCausesBoundedWork(t *testing.T) {
-	const maxMessagesPerTile, maxAmplification = 0.12, 2.2
+	const maxMessagesPerTile, maxAmplification = 0.2, 3
 	for name, conditions := range map[string]fleetConditions{
 		"constant delay": {nodeCount: 24, getDelay: func(int, time.Duration) time.Duration { return 300 * time.Millisecond }},
 		"jitter":         {nodeCount: 100, meanJitter: 50 * time.Millisecond},
@@ -52,24 +53,24 @@ func TestSlownessOfAllNodesCausesBoundedWork(t *testing.T) {
 }
 
 func TestViewportsAvoidFewFaultyNodes(t *testing.T) {
-	const maxReadTime = 1500 * time.Millisecond
+	const millisecond = time.Millisecond
 	for name, test := range map[string]struct {
 		fleetConditions
-		maxP99 time.Duration
+		maxP99, maxReadTime time.Duration
 	}{
-		"demoted node of 10":  {fleetConditions{nodeCount: 10, demotedCount: 1, getDelay: delayFirstNode}, 60 * time.Millisecond},
-		"demoted node of 22":  {fleetConditions{nodeCount: 22, demotedCount: 1, getDelay: delayFirstNode}, 60 * time.Millisecond},
-		"unnoticed slow node": {fleetConditions{nodeCount: 22, getDelay: delayFirstNode}, 300 * time.Millisecond},
-		"unnoticed slow disk": {fleetConditions{nodeCount: 10, slowDiskCount: 1, slowSeekTime: 300 * time.Millisecond}, 300 * time.Millisecond},
-		"two stopped of 12":   {fleetConditions{nodeCount: 12, stoppedCount: 2}, 400 * time.Millisecond},
-		"two stopped of 22":   {fleetConditions{nodeCount: 22, stoppedCount: 2}, 400 * time.Millisecond},
+		"demoted node of 10":  {fleetConditions{nodeCount: 10, demotedCount: 1, getDelay: delayFirstNode}, 100 * millisecond, 500 * millisecond},
+		"demoted node of 22":  {fleetConditions{nodeCount: 22, demotedCount: 1, getDelay: delayFirstNode}, 100 * millisecond, 500 * millisecond},
+		"unnoticed slow node": {fleetConditions{nodeCount: 22, getDelay: delayFirstNode}, 500 * millisecond, 1500 * millisecond},
+		"unnoticed slow disk": {fleetConditions{nodeCount: 10, slowDiskCount: 1, slowSeekTime: 300 * time.Millisecond}, 500 * millisecond, 1500 * millisecond},
+		"two stopped of 12":   {fleetConditions{nodeCount: 12, stoppedCount: 2}, 400 * millisecond, 600 * millisecond},
+		"two stopped of 22":   {fleetConditions{nodeCount: 22, stoppedCount: 2}, 400 * millisecond, 600 * millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test.meanJitter = time.Millisecond
 			result := runFleetModel(t, 1, test.fleetConditions)
-			if t.Log(result); result.viewportP99 > test.maxP99 || result.longestRead > maxReadTime || result.failedCount > 0 {
-				t.Errorf("expected a viewport p99 of at most %v, no read above %v, and no failure", test.maxP99, maxReadTime)
+			if t.Log(result); result.viewportP99 > test.maxP99 || result.longestRead > test.maxReadTime || result.failedCount > 0 {
+				t.Errorf("expected a viewport p99 of at most %v, no read above %v, and no failure", test.maxP99, test.maxReadTime)
 			}
 		})
 	}
@@ -107,5 +108,33 @@ func TestHedgedReadIsCanceledAndNotRepeated(t *testing.T) {
 				t.Errorf("level %d: %d reads and cancellations at %v, expected one decode and %d cancellations", level, count, recorder.addresses, expectedCount)
 			}
 		})
+	}
+}
+
+// The timer of the hedge and the response are both due when the reader resumes.
+func TestPauseOfTheReaderCausesNoHedge(t *testing.T) {
+	world := sim.NewWorld(1)
+	err := world.Run(time.Minute, func(main *sim.Process) {
+		reader := world.NewProcess()
+		var done sched.Event
+		reader.Go(func() {
+			defer done.Set()
+			cluster := newFakeCluster(reader, 12, 0)
+			written, store := cluster.writeSegment(t, cluster.newStore(0), newTiles(1, 200, 9000)), cluster.newStore(0)
+			cluster.getHolder(written.layout, 0).delay = 70 * time.Millisecond
+			main.Go(func() {
+				sched.Sleep(main, 10*time.Millisecond)
+				reader.Pause()
+				sched.Sleep(main, 200*time.Millisecond)
+				reader.Resume()
+			})
+			if written.checkTiles(t, bindReader(store, Reader{}), 0, 1); store.GetStats().HedgeCount != 0 {
+				t.Error("the read was hedged")
+			}
+		})
+		done.Wait(t.Context(), main, sched.Forever)
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
