@@ -2,21 +2,32 @@ package simtest
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"stripeseal/internal/node"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
 	"stripeseal/internal/testing/simcluster"
 )
 
 func TestRecoveryTellsRunningNodesWithOfflineDisksFromStoppedNodes(t *testing.T) {
-	isOffline, options := map[string]bool{}, singleShardOptions
+	offlineDiskIndexes, options := map[string]int{}, singleShardOptions
 	options.Seed, options.NodeCount, options.CapacityDiskCount = 1, 9, 4
-	options.Configure = func(config *node.Config) { config.CapacityDisks[0].IsOffline = isOffline[config.Location.Address] }
+	options.Configure = func(config *node.Config) {
+		if index, isFound := offlineDiskIndexes[config.Location.Address]; isFound {
+			config.CapacityDisks[index].IsOffline = true
+		}
+	}
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		s.waitForCheckpoints()
 		for _, machine := range s.Machines[5:8] {
-			isOffline[machine.Address] = true
+			// Without three chunks of a part, the map is unreadable, and recover cannot name any node.
+			offlineDiskIndexes[machine.Address] = slices.IndexFunc(machine.CapacityDisks, func(disk *device.MemoryDisk) bool {
+				return !slices.ContainsFunc(scanDisk(disk), func(chunk chunkstore.FoundChunk) bool { return checkpoint.IsPart(chunk.ID.Segment) })
+			})
 		}
 		loseSSDs(s.Machines)
 		s.Machines[8].Kill()
