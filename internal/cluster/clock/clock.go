@@ -63,6 +63,8 @@ type estimate struct {
 	// localOffset is the offset from the monotonic clock to the local wall clock at startedAt.
 	localOffset time.Duration
 	dates       dateOffsets
+	// isBehindVerified means that more verified times are ahead of bounds than fast monotonic clocks can explain.
+	isBehindVerified bool
 }
 
 // Reading is the cluster time at one moment. Its bounds hold while at most two clocks are wrong.
@@ -175,7 +177,7 @@ func (c *Clock) readEstimate(current *estimate) (reading Reading, isOutdated boo
 	}
 	if reading.LikelyTime = reading.ClusterTime; current.latest-current.dates.likely > Tolerance {
 		reading.LikelyTime = convertToTime(current.dates.likely, now)
-	} else if reading.Timestamp.Sub(reading.ClusterTime) > maxMonotonicGain {
+	} else if current.isBehindVerified && reading.Timestamp.Sub(reading.ClusterTime) > maxMonotonicGain {
 		reading.LikelyTime = reading.Timestamp
 	}
 	if possible := current.dates.possible; possible != (bounds{}) {
@@ -212,6 +214,9 @@ func (c *Clock) publishEstimate(next *estimate, samples []bounds, peers []verifi
 		stored.epoch++ // An unknown time has passed since it was stored.
 	}
 	c.storeVerified(chooseLater(own, stored))
+	if _, verified := selectLatestEpoch(c.verified.Load(), peers); len(verified) > 0 {
+		next.isBehindVerified = combineSamples(verified).earliest-next.latest > Tolerance
+	}
 	next.dates = findDateOffsets(samples, c.verified.Load(), cmp.Or(c.current.Load(), next).dates)
 	c.current.Store(next)
 	c.nextEstimate.Set()

@@ -80,7 +80,7 @@ func mergeVerifiedTimes(own *verifiedOffset, peers []verifiedSample, clusterTime
 	}
 	// Two monotonic clocks may run fast, so it takes three samples to advance it beyond the cluster time.
 	agreed := combineSamples(samples)
-	limit := agreed.latest
+	limit := agreed.earliest
 	if own != nil && own.epoch == epoch {
 		limit = min(max(own.offset, agreed.earliest), agreed.latest)
 	}
