@@ -30,6 +30,16 @@ At 5% of the peak, requests still took 0.85 writes each. We guessed that a read 
 A trace of each read's decision then showed two other causes. The test of [aligned rounds](aligned-rounds.md) for phases refused the first read of most viewports, whose connection is not idle; reads now need only the evidence of spare connections.
 And a scan of the same shard kept viewports from being held, so a burst now pays if one in three has company. A latency above 16 ms also counts whole instead of half.
 Together, on six starved local nodes at half the peak, these took requests from 77 to 49 packets a second and responses from 67 to 52, in one simultaneous pair. At a tenth of the peak they gained nothing.
+On 50 machines at the peak, a read then took 0.42 writes in each direction, against 0.53 and 0.49 in the run before. At 5% it stayed at 0.88; that phase has few slides, so we guess that scans share most viewports' shards.
+
+**Closed loops** ran only on a machine with a load average of about 100, as simultaneous clusters of five nodes with one generator binary. Other changes of the same hour are included.
+
+| S3 GETs a second | 707cdbfe | After | After, without any wait |
+|---|---|---|---|
+| 4 connections, TLS, three runs | 2,529, 2,279, 1,823 | 2,368, 2,179, 1,886 | |
+| 512 connections, mean of five runs | 11,200 | 10,700 | 10,900 |
+
+Another comparison at 512 connections, with each binary's own generator, had 10 to 22% fewer GETs after. We did not reproduce or explain it.
 
 **Cost.** At 5% of the peak, the median viewport took 16 ms against the control's 14, on other hosts. On one machine, reads under 1 ms keep the window off.
 

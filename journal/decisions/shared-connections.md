@@ -32,7 +32,7 @@ So a lone call costs three packets. Only UDP could make it two.
 
 The load generator uses package `rawsocket`, so the second change also applies to it: its acknowledgements for each response fell from 0.62 to 0.45. That is part of any comparison with an older generator.
 
-On 50 machines at the whole peak, the packets that were neither an RPC write nor an S3 response fell from 1,946 to 984 a second. That includes the effect of fewer Raft batches and of [read bursts](read-bursts.md).
+On 50 machines at the whole peak, the packets that were neither an RPC write nor an S3 response fell from 1,946 to 984 a second with the first three changes, and to 761 with all. The pings were gone. That includes the effect of fewer Raft batches and of [read bursts](read-bursts.md).
 
 ## How to share
 
@@ -45,6 +45,7 @@ On 50 machines at the whole peak, the packets that were neither an RPC write nor
 
 **Costs.** A node that gives up on a paused peer also fails that peer's calls to it, which retry. The move to the shared connection can reorder messages once. Responses of up to 512 KiB and one more can precede a Raft batch.
 The unused connection stays open. The simulation has no TCP, so only the tests of package `rpc` and those on real processes run this code.
+The cases of a slow link and of a flapping one could not run on the busy machine.
 
 ## Not built
 
