@@ -32,6 +32,15 @@ No range has ever grown, and no shard's start has ever changed. These rely on th
 A plan: close the hash to puts as `DeleteBucket` closes a bucket, and require that it is empty. Put the new boundaries at the hash followed by byte 1 and a counter, which sorts below every bucket, so that shards inside the directory keep distinct ranges.
 A catalog boundary, or one in a directory that still has tiles, needs a separator of its live neighbours instead.
 
+## Second attempt
+
+- **No choice of boundary avoids the name.** Released clients route by comparing bytes, and must keep working. A string between two routing keys starts with their common prefix, which for two keys of one
+  directory is the hash, the bucket and the directory's name. So while a directory spans two shards, the map has its name, and only a later move can erase it.
+- **Whole directories as the default failed.** With that one condition inverted, 4 of the 15 selected tests of splits in `internal/shard` failed, beside the two that assert this bug: flat writes, the catalog and oversize directories no longer split.
+  A flat namespace would have to fit one SSD, which stops ordinary use.
+- **The move is still not built.** It changes the start of a shard, on which forced recovery relies (see above), and that risks data for the sake of a name.
+- **Fixed:** [who can read the name](../bugs/access/map-shows-foreign-names.md).
+
 ## Open
 
 - A directory with over `maxHandoffReferenceCount` segments cannot be handed to a child whole. It would have to grow that large before its shard first splits.
