@@ -15,6 +15,8 @@
 - **The timeout** doubles while a slow partition advances, so that long rounds do not starve deletes. No round waits twice for one that stands still. An idle, stopped partition delays no delete, as `TestFollow/foreign` requires.
 - **A scan is repeated** instead of leaving keys pending, because their deletes would count toward a suspension after a reset.
 - **Cost:** a round with deletes takes up to one more round of the slowest partition. A stopped partition with puts to copy stops the deletes of all.
+- **On real processes,** one run each, with three partitions, an interval of 1 s and one follower paused while 18,000 tiles were renamed: 1,500 had neither name before, and none after. The sites were equal 7 s after it resumed.
+  Under continuous puts and deletes, the median lag rose from 1.3 to 2.0 s.
 - **Tests:** `TestFollow/partition-rename` and `TestFollow/partition-swap`.
 
 ## Still open: the copy of the new name fails
