@@ -56,6 +56,8 @@ type Config struct {
 	CacheSize         int64
 	// WorkMemorySize is that of the admission.Memory.
 	WorkMemorySize int64
+	// DecodeBudget, unless nil, replaces the node's AvoidanceBudget for chunk reads. Simulations set an exhausted one.
+	DecodeBudget *admission.AvoidanceBudget
 	// These are described at shard.Config.
 	PayloadCacheSize, EntryCacheSize, SplitTileCount, SplitLoad int64
 	ChangeLogLimits                                             feed.LogLimits

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"stripeseal/internal/base/admission"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/shard"
@@ -35,7 +37,7 @@ func (n *Node) createShardService(sources *chunkSources) {
 			Chunks:    chunks,
 			CacheSize: config.CacheSize - config.CacheSize/hotTileDivisor,
 			Governor:  config.governor,
-			Avoidance: config.avoidance,
+			Avoidance: cmp.Or(config.DecodeBudget, config.avoidance),
 			Memory:    memory,
 		}),
 		Governor:              config.governor,

@@ -77,7 +77,7 @@ nearly saturated mixture from 84 to 90 ms (158 to 186 ms after key-order arrival
 ## On separate machines
 
 There a viewport's 35 requests reach the leader over many milliseconds, and a wait of at most 2 ms gathered few of them: disks read 2.5 bytes for each byte served, and 7 with two of 24 nodes down.
-The wait is now a quarter of the mean read latency, at most 8 ms. [The measurement](../measurements/fleet-level-3.md) has the variants. In the model, the longer wait costs the viewport p99 up to 15 ms (2 to 4 ms in the common cases), and changes the bytes by at most 8%.
+The wait is now a quarter of the mean read latency, at most 8 ms, or [40 ms while viewports are slow](read-hedging.md). [The measurement](../measurements/fleet-level-3.md) has the variants. In the model, the longer wait costs the viewport p99 up to 15 ms (2 to 4 ms in the common cases), and changes the bytes by at most 8%.
 
 A quarter of the window for chunks that must be decoded saved as many bytes on those machines. **It was not kept:** in the model, viewports on 6 connections with two of 12 nodes down went from 58 to 280 ms, and beside a scan from 47 to 2,787 ms.
 

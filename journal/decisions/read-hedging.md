@@ -64,6 +64,7 @@ With credit alone, such a viewer would wait for the slow node, and L7 forbids th
 
 - Without any rule for silent nodes, a scan without credit, or a new leader with a high mean, waited 700 ms for a stopped node. That adds to a failover, and L4 allows 1.5 s for both.
   With the third case above, the longest read with two of 22 stopped went from 845 to 309 ms (eight seeds). With all nodes stalled, its probes raise the messages for each tile from 0.051 to 0.072; they were 0.305 at first.
+- No hedge for the long ranges of scans, or none while the latest reads of two other nodes were late too. Each changed the bytes by at most 4%, which is the noise of four seeds.
 - For a leader with two scans, whose bands exceed a cache of 10.5 MiB, the model reads 2.0 bytes for each byte served, as a real one did. Each attempt changed that by under 10%, made it worse, or cost more requests:
   evicting fully served extents first, keeping unserved or decoded ones longer, smaller windows, and no read-ahead for gathered viewports. The default cache is 256 times as large.
 
@@ -77,6 +78,15 @@ With credit alone, such a viewer would wait for the slow node, and L7 forbids th
 | The last column above; alternated with that | 1.24, 1.15, 1.16 | 962, 944, 722 | 889, 893, 1,029 |
 | With a mean for each credential | 1.26, 1.24 | 948, 1,052 | 936, 902 |
 | A late timer gets one more wait, because the leader itself was paused; alternated with that | 1.23, 1.13 | 582, 780 | 954, 872 |
+
+## Separate machines
+
+Two runs on 270 machines at the whole peak, before the loss of two nodes. The second also has the changes to the transport, replication and demotions, so it does not isolate these. Figures are the means for one node.
+
+| Build | MB/s read from capacity disks | Of that, for decodes | Mean wait for content, ms | Mean decode, ms |
+|---|---|---|---|---|
+| With only the metrics | 21.2 | 12.2 | 674 | 2,582 |
+| 3a8c897e | 5.9 | 0.7 | 24 | 46 |
 
 ## Not built
 

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/base/admission"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/node"
@@ -99,6 +100,11 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 		config.JournalCapacity, config.JournalExtentSize, config.TruncationLogSize = limits.journalCapacity, limits.extentSize, limits.truncationLogSize
 		config.PayloadCacheSize, config.CacheSize, config.SplitTileCount = limits.payloadCacheSize, limits.cacheSize, limits.splitTileCount
 		config.SplitLoad, config.SnapshotChunkSize, config.ScrubPeriod = limits.splitLoad, limits.snapshotChunkSize, limits.scrubPeriod
+		if seed%4 == 2 {
+			// The clients are too few to exhaust the credit for decodes.
+			config.DecodeBudget = &admission.AvoidanceBudget{}
+			config.DecodeBudget.TakeCredit(admission.AvoidByDecode, 1<<50, 0)
+		}
 		if seed%4 == 3 {
 			// Machines whose speeds keep changing pass on their busy shards.
 			config.MeasureMachine = func(float64) (busyShare, stolenShare float64) {
