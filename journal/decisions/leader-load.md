@@ -41,3 +41,15 @@ The third rule never moved a small shard from a machine with half its time stole
 With 76378ad9 at the whole peak, moves took 19 map versions in 75 s, and the busiest node had 2.1 times the mean load before two nodes stopped. That run has no control for this change alone.
 Afterwards a node with twice the S3 requests of the others, and a quarter of its time stolen, inherited a slide with 2,600 reads a second and kept it: the cost had a constant for the gateway.
 A regression of that run gave 0.39 cores for 1,009 S3 requests and 0.23 for 1,000 tile reads, so the cost now has 1.7 for each request. A failure also starts a round of moves at once.
+
+A later run on 50 machines (bb31b171) had stalls of 4 to 7 s after the loss. A shard with 3,000 reads a second went to a machine that was 1.7 cores busy almost without leader load, against 1.4 on others, and with no stolen time. It then alternated
+with another slow machine, which was demoted meanwhile. So "stolen time tells a machine's speed" was a wrong guess: processors differ too. Three changes followed:
+
+- A machine's slowdown is its busy share for its work over about 15 s, of the median machine's. That needs the true fixed part of the work, or a loaded node would seem fast. The regressions give 2.1 to 2.5 times the mean load. The thresholds were rescaled to it.
+- Every move of a busy shard pins it, also one that only lowers a count, and it does not go back within a minute.
+- A machine that its own shards saturate is not demoted, since that moves them without regard to load.
+
+The model then has 263 and 259 transfers to a highest load of 3,200 and 3,300, and 117 and 85 in the second minute.
+
+On 270 machines (3a8c897e, before the changes of this section), the whole peak was served through the loss of two without a failed request. No node led over 10 shards, and at most three were demoted at a time.
+The run at the start of this page had 17 leaderships on a node and 65 demotions. Many other changes lie between the two.

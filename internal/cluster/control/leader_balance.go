@@ -51,6 +51,7 @@ func balanceLeaders(current *state, placements [][]clustermap.NodeID, reports ma
 	if b.isMoveDue {
 		b.moveLoads()
 	}
+	b.recordMoves()
 	for id, leader := range b.leaders {
 		if placement := placements[id]; leader != current.FindLeader(placement, clustermap.ShardID(id)) {
 			index := slices.Index(placement, leader)

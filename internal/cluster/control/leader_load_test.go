@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -21,7 +22,7 @@ type loadModel struct {
 func newLoadModel(t *testing.T, nodeCount int, seed uint64) *loadModel {
 	current, _ := converge(t, newTestState(t, nodeCount, 15, 8*nodeCount))
 	m := &loadModel{state: current, survey: newLoadSurvey(current), shardLoads: make([]float64, len(current.shardRecords)), random: rand.New(rand.NewPCG(seed, 0))}
-	m.survey.isMoveDue, m.survey.pinnedUntil = true, map[clustermap.ShardID]time.Duration{}
+	m.survey.isMoveDue = true
 	for range nodeCount * 6 / 10 {
 		m.shardLoads[1+m.random.IntN(len(current.Shards))] += 1100
 	}
@@ -79,15 +80,15 @@ func TestBusyShardsSpreadOverTheirVotersAndThenStay(t *testing.T) {
 	}
 }
 
-func TestMachineWithStolenTimeShedsLoadInProportion(t *testing.T) {
+func TestSlowMachineShedsLoadInProportion(t *testing.T) {
 	m := newLoadModel(t, 100, 1)
 	for id := 1; id < len(m.shardLoads); id++ {
 		m.shardLoads[id] = 200
 	}
-	m.survey.stolenShares[30], m.survey.stolenShares[70] = 0.25, 0.5
+	m.survey.slowdowns[30], m.survey.slowdowns[70] = 1.2, 2
 	m.runRounds(t, 10)
 	if loads := m.listNodeLoads(); loads[30] < 400 || loads[30] > 1200 || loads[70] > 200 {
-		t.Errorf("machines that lack a quarter and half of their time have loads of %v and %v, expected 400 to 1200 and at most 200", loads[30], loads[70])
+		t.Errorf("machines that are 1.2 and 2 times as slow have loads of %v and %v, expected 400 to 1200 and at most 200", loads[30], loads[70])
 	}
 }
 
@@ -137,5 +138,42 @@ func TestRatesSurviveNewTermsAndRestarts(t *testing.T) {
 	}
 	if report.load.value != 100 || node.gatewayRate.value != 100 {
 		t.Errorf("the rates of the shard and the gateway are %v and %v, expected 100", report.load.value, node.gatewayRate.value)
+	}
+}
+
+func TestSlowdownSeparatesTheSpeedOfAMachineFromItsLoad(t *testing.T) {
+	type machine struct{ leaderLoad, speedRatio, stolenShare, expected float64 }
+	machines := append(slices.Repeat([]machine{{1700, 1, 0, 1}}, 20), machine{4500, 1, 0, 1}, machine{100, 1.3, 0, 1.3}, machine{1700, 3, 0.6, 2.5})
+	nodes := make([]nodeLoad, len(machines))
+	for index, m := range machines {
+		received := &heartbeat{}
+		received.Measurements.BusyShare, received.Measurements.StolenShare = min(0.8, (4400+m.leaderLoad)*m.speedRatio/12000), m.stolenShare
+		received.Measurements.LeaderLoad = m.leaderLoad
+		nodes[index].addHeartbeat(received, received, time.Second, time.Second)
+	}
+	for index, slowdown := range estimateSlowdowns(nodes) {
+		if m := machines[index]; math.Abs(slowdown-m.expected) > 0.02 {
+			t.Errorf("the machine %+v has the slowdown %v", m, slowdown)
+		}
+	}
+}
+
+func TestBusyShardDoesNotAlternateBetweenMachinesThatItSaturates(t *testing.T) {
+	m := newLoadModel(t, 100, 1)
+	const busyShard = 333
+	m.shardLoads[busyShard] = 3000
+	leftAt := map[clustermap.NodeID]time.Duration{}
+	for movedAt := -time.Hour; m.survey.now < 3*time.Minute; {
+		source := listLeaders(m.state)[busyShard]
+		m.survey.slowdowns = slices.Repeat([]float64{1}, len(m.Nodes)+1)
+		m.survey.slowdowns[source] = 1.5
+		if m.runRounds(t, 1); listLeaders(m.state)[busyShard] == source {
+			continue
+		}
+		previous, hasLeft := leftAt[listLeaders(m.state)[busyShard]]
+		if m.survey.now-movedAt < minLoadStayTime || hasLeft && previous == movedAt && m.survey.now-previous < minLoadReturnTime {
+			t.Fatalf("at %v the shard leaves node %d, to which it moved at %v; it left its target at %v", m.survey.now, source, movedAt, previous)
+		}
+		movedAt, leftAt[source] = m.survey.now, m.survey.now
 	}
 }

@@ -69,14 +69,15 @@ func (l *leader) recordHeartbeat(received *heartbeat, mapVersion uint64) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	observed := l.getSession(current, node.ID)
-	observed.load.addHeartbeat(observed.last, received, now-observed.unresponsiveSince, now)
-	observed.last, observed.unresponsiveSince, observed.mapVersion = received, now, mapVersion
 	for _, report := range received.Groups {
 		if previous := l.reports[report.Shard]; report.Term >= previous.Term {
 			l.reports[report.Shard] = previous.followReport(report, now)
+			received.Measurements.LeaderLoad += l.reports[report.Shard].load.value
 		}
 	}
+	observed := l.getSession(current, node.ID)
+	observed.load.addHeartbeat(observed.last, received, now-observed.unresponsiveSince, now)
+	observed.last, observed.unresponsiveSince, observed.mapVersion = received, now, mapVersion
 	if planned := planNodeState(*node, received, 0, current.Settings); !node.IsDemoted() && planned != *node &&
 		(isUrgentChange(node, planned) || !current.IsLarge()) {
 		l.monitorSignal.Notify()
@@ -88,7 +89,7 @@ func (l *leader) runMonitor() {
 	countersCommittedAt, observedAt := scheduler.Now(), scheduler.Now()
 	holds := holdCountdown{countedAt: scheduler.Now()}
 	var batcher changeBatcher
-	surveyor := loadSurveyor{startedAt: scheduler.Now(), pinnedUntil: map[clustermap.ShardID]time.Duration{}}
+	surveyor := loadSurveyor{startedAt: scheduler.Now(), lastMoves: map[clustermap.ShardID]loadMove{}}
 	planNodes := func(current *state) (command, error) {
 		if current.Version == 0 {
 			return l.planFirstMap()

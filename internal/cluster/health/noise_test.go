@@ -68,3 +68,24 @@ func TestLateProbesThatAreNotRecentStartNoVerdict(t *testing.T) {
 		t.Errorf("the nodes %v are demoted, expected none", demoted)
 	}
 }
+
+func TestMachineThatItsLeadersSaturateIsNotDemoted(t *testing.T) {
+	const victim = 7
+	for own, isExpectedToDemote := range map[Measurements]bool{
+		{LeaderLoad: 3000, BusyShare: 0.85}:                   false,
+		{LeaderLoad: 3000, BusyShare: 0.5}:                    true,
+		{LeaderLoad: 1700, BusyShare: 0.85}:                   true,
+		{LeaderLoad: 3000, BusyShare: 0.85, StolenShare: 0.5}: true,
+	} {
+		m := newLatencyModel(12)
+		m.getMeasurements = func(id clustermap.NodeID) Measurements {
+			if id == victim {
+				return own
+			}
+			return Measurements{LeaderLoad: 1700, BusyShare: 0.55}
+		}
+		if m.runWithLoss(5*time.Second, selectLossyNodes(0.5, victim)); m.IsDemoted(victim) != isExpectedToDemote {
+			t.Errorf("a late node with %+v is demoted: %v, expected %v", own, !isExpectedToDemote, isExpectedToDemote)
+		}
+	}
+}

@@ -17,6 +17,8 @@ const (
 	minBusyCoreCount      = 0.5
 	minBusyBytesPerSecond = 50e6
 	busyFactor            = 1.5
+	// It is also busy if its leaders have busyFactor times the median load, and fill a machine that has most of its time.
+	minSaturatedBusyShare, maxSaturatedStolenShare = 0.7, 0.3
 	// minSevereLevel is the level of late probes, 512 ms, at which requests to the node would time out.
 	minSevereLevel = 5
 )
@@ -37,6 +39,8 @@ type Measurements struct {
 	StolenShare float64 `json:"stolen_share,omitempty"`
 	// GatewayRequestCount is the number of S3 requests since the process started.
 	GatewayRequestCount int64 `json:"gateway_request_count,omitempty"`
+	// LeaderLoad is the tile reads per second that equal the work of the node's leaders. The control leader sets it.
+	LeaderLoad float64 `json:"-"`
 	// PauseCount is the number of the latest rounds of probes that have started late.
 	PauseCount int `json:"pause_count,omitempty"`
 }
@@ -78,6 +82,7 @@ func (s Survey) WithMeasurements(getMeasurements func(clustermap.NodeID) Measure
 	s.median.DiskLatency = getMedianOf(all, func(m Measurements) time.Duration { return m.DiskLatency })
 	s.median.CoreCount = getMedianOf(all, func(m Measurements) float64 { return m.CoreCount })
 	s.median.BytesPerSecond = getMedianOf(all, func(m Measurements) float64 { return m.BytesPerSecond })
+	s.median.LeaderLoad = getMedianOf(all, func(m Measurements) float64 { return m.LeaderLoad })
 	pausingCount := 0
 	for _, measured := range all {
 		if measured.isPausing() {
@@ -95,7 +100,8 @@ func (s Survey) WithMeasurements(getMeasurements func(clustermap.NodeID) Measure
 func (s Survey) isBusy(id clustermap.NodeID) bool {
 	own := &s.measurements[id-1]
 	return own.CoreCount >= max(minBusyCoreCount, busyFactor*s.median.CoreCount) ||
-		own.BytesPerSecond >= max(minBusyBytesPerSecond, busyFactor*s.median.BytesPerSecond)
+		own.BytesPerSecond >= max(minBusyBytesPerSecond, busyFactor*s.median.BytesPerSecond) ||
+		own.LeaderLoad > busyFactor*s.median.LeaderLoad && own.BusyShare >= minSaturatedBusyShare && own.StolenShare < maxSaturatedStolenShare
 }
 
 // describeSlowSSD returns "" unless the SSD of the node with id is slow.
