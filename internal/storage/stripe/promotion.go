@@ -57,7 +57,12 @@ func (s *store) getPromotionInterval(current flow, pending []pendingTile, waited
 		return 0
 	}
 	if isOwn {
-		waited = max(waited, s.latencies.getAccount(current.account).means[shapeViewport])
+		mean := s.latencies.getAccount(current.account).means[shapeViewport]
+		// The burst of the read has been classified, and any later viewport promotes the extents itself.
+		if waited >= maxPromotionInterval {
+			return max(waited, mean)
+		}
+		waited = max(waited, mean)
 	}
 	return min(max(waited/2, minPromotionInterval), maxPromotionInterval)
 }

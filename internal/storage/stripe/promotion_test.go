@@ -31,4 +31,8 @@ func TestSlowCredentialChangesOnlyItsOwnWaits(t *testing.T) {
 			t.Errorf("%+v: the interval is %v", test, actual)
 		}
 	}
+	own := []pendingTile{{parts: []extentPart{{extent: &extent{flow: flow{fast, shapeSample}}}}}}
+	if interval := s.getPromotionInterval(flow{fast, shapeSample}, own, time.Second); interval < time.Second {
+		t.Errorf("a read that has waited for 1 s in its own queue is classified again after %v", interval)
+	}
 }
