@@ -223,3 +223,23 @@ The upload window admitted four of them, because one write above 1 s shrinks it 
 
 The gain on real machines is not shown. In a later run without the change, clients sent 130 to 142 MB/s, and so narrow a range suggests the limit of their links.
 13% of the requests were sent twice: a shard's first new slide in a term makes its fence stale. That was left, and the three nodes with 2.2 GB were not traced; the later run had at most 0.9.
+
+## Reads at twice the capacity
+
+L9 had been measured only for puts. Six nodes shared two cores, with 16 MiB of cache each, and got uniform cold gets through S3: a closed loop of 512, twice its rate for 14 s, and the closed loop again.
+Two builds ran at the same time and swapped cores between runs. The machine's load average was 80 to 230, and one closed loop differed from the next by up to 25%, so only large differences count.
+
+| Share of the closed loop that is served, % | Generator with 1,024 connections for each gateway | With 8,192 |
+|---|---|---|
+| Before | 87, 61, 67, 62, 63 | 27, 35 |
+| A read that waits in its own credential's queue is classified again at doubling intervals | 78, 76, 75, 77 | |
+| That, and a target time of 250 ms for all reads (not kept: it refuses the backlog of a short stall) | 105, 74 | |
+| That, but only after 2 s with a limit (kept) | 62, 105 | 65, 75 |
+
+The guess that a waiting read costs nothing was wrong: with seconds of backlog, a served read took 1.2 ms of processor time instead of about 0.35. With 1,024 connections the generator itself holds the backlog near 1 s, so the limit comes and goes.
+The first change's own gain is within the noise: its function fell from 9.7% of a profile to 7.4 and 8.5%.
+
+**L9 is missed for reads.** A refusal needs a read and a write of the socket, and in a profile the refusals took 15% of the time, so about 85% is the bound on one machine.
+One run of puts served 123%, because its batches were larger than those of the closed loop; another with `overload.sh s3` served 119%, with 4 unknown outcomes. Neither shows 95%, with this noise.
+
+`retry-storm.sh`, one run each on that machine: full service after 7 s for puts and for gets with a timeout of 3 s, and after 12 and 5 s with one of 1 s. The last failure came after 6 s at most; the 12 s are a later p99 above 1 s.

@@ -27,6 +27,8 @@ const (
 	// also ends after limitIdleTimeout without a request.
 	limitTimeout     = time.Second
 	limitIdleTimeout = 2 * time.Second
+	// A limit is lasting after lastingTime. A longer queue than targetTime then saves no refusal, and only costs time and memory.
+	lastingTime = 2 * time.Second
 )
 
 // Limiter limits a gateway's requests of one kind in flight to what completes within targetTime, but only while the
@@ -34,10 +36,10 @@ const (
 type Limiter struct {
 	// IsCongested, unless nil, must return true for requests to count as slow. It must not block.
 	IsCongested func() bool
-	// TargetTime, unless 0, replaces targetTime while no limit is strict.
+	// TargetTime, unless 0, replaces targetTime while no limit is strict or lasting.
 	TargetTime time.Duration
 
-	isStrict atomic.Bool
+	isStrict, isLasting atomic.Bool
 
 	// limit is 0 while there is none.
 	limit, inFlightCount atomic.Int64
@@ -55,6 +57,8 @@ type Limiter struct {
 	mutex sync.Mutex
 	// slowInFlightCount is 0, or the least inFlightCount at the ends of the consecutive slow intervals.
 	slowInFlightCount int64
+	// unlimitedAt is the end of the last interval that began without a limit.
+	unlimitedAt time.Duration
 }
 
 // HasLimit reports whether the cluster is overloaded, or has lately been.
@@ -100,7 +104,7 @@ func (l *Limiter) startStrictLimit(now time.Duration) {
 }
 
 func (l *Limiter) getTargetTime() time.Duration {
-	if l.TargetTime == 0 || l.isStrict.Load() {
+	if l.TargetTime == 0 || l.isStrict.Load() || l.isLasting.Load() {
 		return targetTime
 	}
 	return l.TargetTime
@@ -118,6 +122,7 @@ func (l *Limiter) resetLimit(limit int64) {
 	defer l.mutex.Unlock()
 	l.limit.Store(limit)
 	l.isStrict.Store(limit > 0)
+	l.isLasting.Store(false)
 	l.slowInFlightCount = 0
 }
 
@@ -148,6 +153,9 @@ func (l *Limiter) endInterval(now, elapsed time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	limit, inFlightCount := l.limit.Load(), l.inFlightCount.Load()
+	if limit == 0 {
+		l.unlimitedAt = now
+	}
 	// This many would complete within the target time.
 	timelyCount := successCount * int64(l.getTargetTime()) / int64(elapsed)
 	switch {
@@ -168,4 +176,5 @@ func (l *Limiter) endInterval(now, elapsed time.Duration) {
 		l.slowInFlightCount = inFlightCount
 	}
 	l.limit.Store(limit)
+	l.isLasting.Store(limit > 0 && now-l.unlimitedAt >= lastingTime)
 }

@@ -139,6 +139,17 @@ func TestBacklogWithinTheTargetTimeIsServed(t *testing.T) {
 	checkCondition(t, "a bounded backlog in a lasting overload", refusedCount > 0 && len(queue.startTimes) < 2*2000, true)
 }
 
+func TestLastingOverloadShortensTheBacklog(t *testing.T) {
+	const capacity = 2
+	queue := requestQueue{limiter: Limiter{TargetTime: time.Second}}
+	for range 10_000 {
+		queue.runMillisecond(2*capacity, capacity, true)
+	}
+	if waitTime := time.Duration(len(queue.startTimes)/capacity) * time.Millisecond; waitTime > 2*targetTime {
+		t.Errorf("a request waits for %v, expected about %v", waitTime, targetTime)
+	}
+}
+
 func TestOnlyAStrictLimitFallsBelowTheLeastOne(t *testing.T) {
 	for _, isStrict := range []bool{false, true} {
 		var queue requestQueue

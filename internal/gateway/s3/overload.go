@@ -10,7 +10,7 @@ import (
 	"stripeseal/internal/transport/rawsocket"
 )
 
-// readTargetTime is the admission.Limiter.TargetTime of reads. A read that waits costs no further work, unlike a late
+// readTargetTime is the admission.Limiter.TargetTime of reads. A read that waits costs less than a late
 // put, so the backlog of a few slow seconds is served and not refused.
 const readTargetTime = time.Second
 
