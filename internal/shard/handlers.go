@@ -173,7 +173,7 @@ func (l *leader) describeOutcome(err error) (header protocol.Header) {
 
 // waitForTransfer delays a refusal while the replica transfers its leadership. The sender could only repeat its request here.
 func (l *leader) waitForTransfer() {
-	deadline := l.term.Now() + maxLeaderWait
+	deadline := l.term.Now() + maxTransferWait
 	for l.term.Now() < deadline && l.term.Replica.GetStatus().IsTransferring {
 		sched.Sleep(l.term.Scheduler, leaderPollInterval)
 	}

@@ -22,7 +22,9 @@ const (
 	relayTimeout = time.Minute
 	// maxLeaderWait limits how long a replica holds a request that waits for a change of the leader. Two replicas may
 	// be cut off from the others, and the sender may ask both first.
-	maxLeaderWait      = 150 * time.Millisecond
+	maxLeaderWait = 100 * time.Millisecond
+	// maxTransferWait is that limit for a leader that transfers its leadership.
+	maxTransferWait    = 300 * time.Millisecond
 	leaderPollInterval = 5 * time.Millisecond
 )
 

@@ -12,11 +12,11 @@ Four rules multiplied the attempts, and overload triggered each:
 ## Design
 
 - Requests wait in the router. One task for each shard sends an empty, relayed write to the replicas in turn (`router/leader_search.go`). Its success wakes all of them.
-- A replica holds that query for up to 150 ms, until it reaches a leader. A node of level 3 answers at once, and the queries are then 10 ms apart.
+- A replica holds that query for up to 100 ms, until it reaches a leader. A node of level 3 answers at once, and the queries are then 10 ms apart.
 - A ping is late after 8 times the router's median ping, between 50 and 350 ms.
 - The watch of a put starts after 4 times the median put, between 25 and 175 ms. So a put that starts within about 200 ms before a new term may lack its proof, where that was 75 ms.
   It is then refused only if its key is changed at the same time.
-- A leader holds its refusal for up to 150 ms of a transfer. A put that its leader calls unavailable backs off to 50 ms, like any other request.
+- A leader holds its refusal for up to 300 ms of a transfer. A put that its leader calls unavailable backs off to 50 ms, like any other request.
 
 ## Result
 
@@ -38,6 +38,7 @@ The watch first followed the median ping. On 48 machines a ping took a sixth of 
 
 - **Querying the first replica that had a fresh ping.** An answer counts as a ping, and the hold outlasted the pings of the others. So one or two replicas that were cut off
   got every query, and requests failed after 5 s. `TestTwoUnreachableNodesAreInvisible` found it. The order is now strict after the first query.
+- **A hold of 150 ms.** Two cut-off replicas cost twice that, and one `DeleteBucket` in that test took 1.33 s.
 - **Holding the requests themselves** at the follower was rejected on paper: a relayed put loses its proof that it precedes the new term.
 
 **Not changed.** A connection is still reset after 700 ms of silence, and its puts are sent once more. Keeping those calls would need two attempts of a write in flight, and a longer silence would break the 1.5 s of a failover.
