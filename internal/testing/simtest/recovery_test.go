@@ -211,7 +211,8 @@ func (s *recoveryScenario) verifyRecovered(stagedBytes int64) {
 	before := s.GetStatus()
 	s.writeSlides("new")
 	s.WaitForStatus("new seals", time.Minute, func(current *status.Status) bool {
-		return current.Health == status.HealthOK && current.SegmentCount > before.SegmentCount
+		// The count of segments need not grow, because those that the replaced tiles have emptied are freed meanwhile.
+		return current.Health == status.HealthOK && before.HasLogicalTotals && current.LogicalBytesSealed > before.LogicalBytesSealed
 	})
 	s.runRecovery(true, "Every group has a quorum")
 	for _, machine := range s.chooseMembers(1, 2) {
