@@ -39,7 +39,7 @@ On 50 machines at the peak, a read then took 0.42 writes in each direction, agai
 | 4 connections, TLS, three runs | 2,529, 2,279, 1,823 | 2,368, 2,179, 1,886 | |
 | 512 connections, mean of five runs | 11,200 | 10,700 | 10,900 |
 
-Another comparison at 512 connections, with each binary's own generator, had 10 to 22% fewer GETs after. We did not reproduce or explain it.
+Another comparison at 512 connections, with each binary's own generator, had 10 to 22% fewer GETs after. We did not reproduce it. On an idle machine, f781ad2f and 35b706de both served 121,000 a second.
 
 **Cost.** At 5% of the peak, the median viewport took 16 ms against the control's 14, on other hosts. On one machine, reads under 1 ms keep the window off.
 
