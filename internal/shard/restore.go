@@ -34,6 +34,9 @@ type restorer struct{ *tileWriter }
 // restore serves rpc.MethodRestore.
 func (w restorer) restore(sender caller, request *protocol.RestoreRequest) (codec.Encodable, error) {
 	precondition := &sequencer.WritePrecondition{ID: request.ID, Fence: request.Fence, Bucket: request.Slice.Bucket}
+	if !request.IsDryRun {
+		precondition.Restore = &sequencer.RestoreTarget{Selection: request.Slice.GetSelection(), AsOf: request.AsOf}
+	}
 	response, result, err := w.restoreSlice(sender, request, precondition)
 	if err != nil {
 		result, err = w.term.Sequencer.Refuse(precondition, err)
@@ -97,6 +100,12 @@ func (w restorer) restoreSlice(
 	if err := w.term.ReadInRange(sender.keys, func() error { return w.planRestore(sender, plan) }); err != nil {
 		return nil, none, err
 	}
+	// A write between the reads of the plan makes an intact tile seem lost. Such a key has no mutation that would check the fence.
+	fences := sequencer.RestoreFences{Sequencer: w.term.Sequencer}
+	if failedKeys := plan.listFailedKeys(); fences.HasChangeAfterFence(precondition, failedKeys) {
+		precondition.Keys = failedKeys
+		return nil, none, sequencer.ErrStaleFence
+	}
 	if request.DefersMarkers {
 		err = plan.findSlideMarkers(w.term.Index, sender.keys)
 	} else if !request.IsDryRun {
@@ -119,7 +128,7 @@ func (w restorer) restoreSlice(
 	write, steps := plan.buildWrite(request, response)
 	response.Next = plan.getNext()
 	if len(steps) == 0 {
-		return response, none, nil
+		return response, none, fences.ClaimSelection(precondition)
 	}
 	for _, step := range steps {
 		precondition.Keys = append(precondition.Keys, step.live.Key)

@@ -247,6 +247,16 @@ func (w restorer) resolveStates(plan *restorePlan, pasts []tileindex.PastRecords
 	return w.markUnreadableStates(plan)
 }
 
+// listFailedKeys returns the keys that cannot get their past state.
+func (p *restorePlan) listFailedKeys() (keys []tile.RoutingKey) {
+	for index := range p.steps {
+		if p.steps[index].getAction().IsFailure() {
+			keys = append(keys, p.steps[index].live.Key)
+		}
+	}
+	return keys
+}
+
 // getAction returns "" if the key has its past state. It does not compare contents, whose digests a client can forge.
 func (s *restoreStep) getAction() protocol.RestoreAction {
 	live, past := &s.live.Entry.Info, &s.past.Info

@@ -1,6 +1,9 @@
 package tile
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // Selection is the keys that a command is given, as by --prefix and --partial.
 type Selection struct {
@@ -47,4 +50,13 @@ func (s Selection) MatchRoutingKey(bucket string, key RoutingKey) (isSelected bo
 // ContainsPrefix reports whether every key that starts with prefix is selected.
 func (s Selection) ContainsPrefix(prefix string) bool {
 	return s.IsPartial && strings.HasPrefix(prefix, s.Prefix) || Scope(s.Prefix).ContainsPrefix(prefix)
+}
+
+// Overlaps reports whether a key can be in both selections.
+func (s Selection) Overlaps(other Selection) bool {
+	hasStartOf := func(outer, inner Selection) bool {
+		keys, prefixes := inner.Expand()
+		return slices.ContainsFunc(keys, outer.Contains) || slices.ContainsFunc(prefixes, outer.Contains)
+	}
+	return hasStartOf(s, other) || hasStartOf(other, s)
 }

@@ -70,6 +70,8 @@ type WritePrecondition struct {
 	PutLocalities []*tileindex.WrittenLocality
 	// MarkedSlides is nil unless the write completes slides.
 	MarkedSlides *MarkedSlides
+	// Restore is nil unless the write is a slice of a restore.
+	Restore *RestoreTarget
 	// IsOverwrite means that the write's effect does not depend on the current tiles.
 	IsOverwrite bool
 	// LegalHolds is those that the write was checked against.
@@ -151,6 +153,7 @@ type Sequencer struct {
 	probes       history[protocol.RequestID, uint64]
 	recentWrites recentWrites
 	slideChanges slideChanges
+	restores     restoreClaims
 	watches      []*OverwriteWatch
 }
 
@@ -244,6 +247,7 @@ func (p *Sequencer) accept(submitted *Submission) (accepted *Submission, needsRo
 			p.floors.add(xxh3.HashString(string(locality)), precondition.Sequence, position, now)
 			p.maxFloor = precondition.Sequence
 		}
+		p.restores.addClaim(precondition, precondition.Sequence)
 		p.pending[precondition.ID] = submitted
 		p.stagedPutCount.Add(int64(len(submitted.Payload)))
 	}
@@ -271,7 +275,7 @@ func (p *Sequencer) checkPrecondition(precondition *WritePrecondition) (*Submiss
 	if fence := precondition.Fence; fence.Term != p.Term || !p.changes.covers(fence) || p.isRefused(precondition) || p.isBelowFloor(precondition) {
 		return nil, ErrStaleFence
 	}
-	if !precondition.AgreesWith(p.legalHolds) {
+	if !precondition.AgreesWith(p.legalHolds) || p.restores.isStale(precondition) {
 		return nil, ErrStaleFence
 	}
 	requestHash := state.HashRequestID(precondition.ID)
