@@ -59,6 +59,7 @@ the fast rate has a budget, and only a node with two late links asks its peers f
 | 10 Mbit/s at the rate of a large cluster | | 3.6 to 7.7 |
 
 A suspicion of 1.5 s saved a few more probes, but ended between two bursts of a slow link, whose verdict then took up to 13 s.
+A paused node at first kept the slow rate while its peers had the fast one. It then counted too few pauses, and `status` blamed its link. A late timer now raises its rate too.
 
 ## Left as it is
 

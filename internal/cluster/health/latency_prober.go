@@ -81,6 +81,8 @@ type latencyProber struct {
 	roundStartedAt time.Duration
 	// pauses has the delays of the timer that starts the rounds.
 	pauses lateWindow
+	// pausingUntil gives the node the rate of the peers that suspect it, so that pauses covers the same time as their windows.
+	pausingUntil time.Duration
 }
 
 // latencyLink is the latency probes of one peer.
@@ -151,7 +153,8 @@ func (p *latencyProber) getRate(now time.Duration) probeRate {
 		savedCount -= windowRoundCount / 2
 	}
 	suspectCount := p.countSuspectLinks(now)
-	if (peerRate == rateSuspicious || suspectCount >= minAccuserCount) && savedCount > 0 || suspectCount > 0 && savedCount > maxFastRoundCount/2 {
+	if (peerRate == rateSuspicious || suspectCount >= minAccuserCount) && savedCount > 0 ||
+		(suspectCount > 0 || now < p.pausingUntil) && savedCount > maxFastRoundCount/2 {
 		return rateSuspicious
 	}
 	return rateActive
@@ -201,7 +204,10 @@ func (p *latencyProber) startRound(dueAt time.Duration) (probes []func(), rate p
 	}
 	p.updateLinks()
 	p.round, p.roundStartedAt = p.round+1, now
-	p.pauses.setLatency(p.round, now-min(dueAt, now))
+	pause := now - min(dueAt, now)
+	if p.pauses.setLatency(p.round, pause); pause >= getLateThreshold(minFaultLevel) && !p.linkMap.IsDemoted(p.config.NodeID) {
+		p.pausingUntil = now + suspicionTime
+	}
 	header := []byte{byte(rateIdle)}
 	if now < p.activeUntil {
 		if header[0] = byte(rateActive); p.countSuspectLinks(now) >= minAccuserCount {
