@@ -49,14 +49,15 @@ func (r *round) waitForPartitions(ctx context.Context, keys []string) error {
 	if isReached, err := r.waitForReadTime(ctx, absentAt); isReached || err != nil {
 		return err
 	}
+	// A new name that the stalled partition has not copied may have been renamed again, into any partition.
 	for index := range r.Partition.Count {
 		if index != r.Partition.Index {
-			if err := r.checkPartitionCopied(ctx, index, absentAt); err != nil {
+			if err := r.checkPartitionCopied(ctx, index); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	return r.copyLaterChanges(ctx)
 }
 
 // waitForReadTime saves this partition's progress, and reports whether all have read the feed up to required in time.
@@ -87,15 +88,14 @@ func (f *follower) waitForReadTime(ctx context.Context, required time.Time) (isR
 	}
 }
 
-// checkPartitionCopied returns errPartitionBehind unless the partition with index has read the feed up to required, or has
-// nothing to copy.
-func (r *round) checkPartitionCopied(ctx context.Context, index int, required time.Time) error {
+// checkPartitionCopied returns errPartitionBehind unless the partition with index has nothing to copy.
+func (r *round) checkPartitionCopied(ctx context.Context, index int) error {
 	// This request changes nothing, because the record has another owner.
 	other := clustermap.Follower{FollowerName: r.record.FollowerName, Source: r.record.Source, Owner: rand.Text()}
 	other.Partition = index + 1
 	stored, err := r.store.UpdateFollower(ctx, protocol.FollowerRequest{Follower: other})
 	switch {
-	case err != nil || stored != nil && !stored.Progress.GetReadUntil().Before(required):
+	case err != nil:
 		return err
 	case stored == nil || stored.Progress.IsComparing || stored.Progress.Cursor == "":
 		return errPartitionBehind

@@ -2,7 +2,9 @@ package transfer
 
 import (
 	"slices"
+	"time"
 
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/transport/protocol"
 )
@@ -51,5 +53,42 @@ func testPartitionsRenameIntoEachOther(p *sitePair) {
 		p.putTiles(p.main, "content", first[index+1], second[index+1])
 		p.deleteTiles(first[index], second[index])
 		p.requireMirror()
+	}
+}
+
+// The second partition is stopped, and never sees its name. The third has a time after both renames, but has not copied its name.
+func testSecondRenameIntoAPartitionThatHasPassedTheFirst(p *sitePair) {
+	const partitionCount = 3
+	var names []string
+	var followers []runningFollower
+	start := func(index int) runningFollower {
+		return p.startFollower(func(job *Follow) { job.Partition = Partition{Index: index, Count: partitionCount} })
+	}
+	for index, keys := 0, formatKeys("s%d/tile", 64); index < partitionCount; index++ {
+		filter := protocol.ChangeFilter{PartitionIndex: index, PartitionCount: partitionCount}
+		names, followers = append(names, keys[slices.IndexFunc(keys, filter.IsInPartition)]), append(followers, start(index))
+	}
+	p.putTiles(p.main, "content", names[0])
+	p.waitUntilCurrent()
+	requireNoError(p.t, followers[0].stop(), followers[1].stop(), followers[2].stop())
+	request := protocol.FollowerRequest{Follower: clustermap.Follower{
+		FollowerName: clustermap.FollowerName{Bucket: p.bucket, Partition: 3, PartitionCount: partitionCount}, Owner: "reader",
+	}}
+	third, err := p.backup.store.UpdateFollower(p.t.Context(), request)
+	requireNoError(p.t, err)
+	// A save of the stopped process may still arrive.
+	third.Sequence, third.Progress.ReadUntil = third.Sequence+2, time.Now().Add(time.Hour)
+	_, err = p.backup.store.UpdateFollower(p.t.Context(), protocol.FollowerRequest{Follower: *third})
+	requireNoError(p.t, err)
+	for index := range 2 {
+		p.putTiles(p.main, "content", names[index+1])
+		p.deleteTiles(names[index])
+	}
+	start(0)
+	p.waitForBackup("the delete waits, or is applied", func(backup status.Backup) bool {
+		return backup.FailedTileCount > 0 || len(p.listVersions(p.backup, "")) == 0
+	})
+	if len(p.listVersions(p.backup, "")) == 0 {
+		p.t.Fatal("the backup has no name of the renamed tile")
 	}
 }

@@ -50,6 +50,7 @@ var followTests = map[string]func(*sitePair){
 	"count": testGuardCountsEachTileOnce, "directory": testDirectoryImportCompletesNoMixedSlide, "late-write": testLateWriteOfFormerOwner, "audit": testFollowerActsAreAudited, "late-metadata": testLateMetadataUnderARetention, "late-change": testSlideChangesDuringItsRound, "multipart": testMultipartObjectUnderARetention,
 	"release": testDeleteWaitsForItsRelease, "suspended": testSuspensionCopiesRevocations,
 	"partition-rename": testRenameIntoAPartitionThatIsBehind, "partition-swap": testPartitionsRenameIntoEachOther,
+	"partition-twice": testSecondRenameIntoAPartitionThatHasPassedTheFirst,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {

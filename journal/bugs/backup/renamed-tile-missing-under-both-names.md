@@ -19,6 +19,9 @@
   Under continuous puts and deletes, the median lag rose from 1.3 to 2.0 s.
 - **Tests:** `TestFollow/partition-rename` and `TestFollow/partition-swap`.
 
+A second tester, a model, renamed the tile again while its second name's partition was stopped. That partition then had nothing to copy, and the third had passed only the first rename.
+After a timeout, every partition is now checked (`TestFollow/partition-twice`). If the stopped partition resumes between the two, it finds its name absent and the delete proceeds. That remains (read, not run).
+
 ## Still open: the copy of the new name fails
 
 If the backup is full, or at its quota, it can store the new name only after the delete. So it either lacks both names for a while, or never continues, which `TestFollow/quota` forbids.
