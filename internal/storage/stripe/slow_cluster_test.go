@@ -32,7 +32,7 @@ func delayFirstNode(index int, _ time.Duration) time.Duration {
 
 // Without a fault, the figures are 0.03 messages per tile and 1.0x bytes.
 func TestSlownessOfAllNodesCausesBoundedWork(t *testing.T) {
-	const maxMessagesPerTile, maxAmplification = 0.2, 3
+	const maxMessagesPerTile, maxAmplification = 0.12, 2.2
 	for name, conditions := range map[string]fleetConditions{
 		"constant delay": {nodeCount: 24, getDelay: func(int, time.Duration) time.Duration { return 300 * time.Millisecond }},
 		"jitter":         {nodeCount: 100, meanJitter: 50 * time.Millisecond},
@@ -58,10 +58,10 @@ func TestViewportsAvoidFewFaultyNodes(t *testing.T) {
 		fleetConditions
 		maxP99, maxReadTime time.Duration
 	}{
-		"demoted node of 10":  {fleetConditions{nodeCount: 10, demotedCount: 1, getDelay: delayFirstNode}, 100 * millisecond, 500 * millisecond},
-		"demoted node of 22":  {fleetConditions{nodeCount: 22, demotedCount: 1, getDelay: delayFirstNode}, 100 * millisecond, 500 * millisecond},
-		"unnoticed slow node": {fleetConditions{nodeCount: 22, getDelay: delayFirstNode}, 500 * millisecond, 1500 * millisecond},
-		"unnoticed slow disk": {fleetConditions{nodeCount: 10, slowDiskCount: 1, slowSeekTime: 300 * time.Millisecond}, 500 * millisecond, 1500 * millisecond},
+		"demoted node of 10":  {fleetConditions{nodeCount: 10, demotedCount: 1, getDelay: delayFirstNode}, 60 * millisecond, 500 * millisecond},
+		"demoted node of 22":  {fleetConditions{nodeCount: 22, demotedCount: 1, getDelay: delayFirstNode}, 60 * millisecond, 500 * millisecond},
+		"unnoticed slow node": {fleetConditions{nodeCount: 22, getDelay: delayFirstNode}, 300 * millisecond, 1500 * millisecond},
+		"unnoticed slow disk": {fleetConditions{nodeCount: 10, slowDiskCount: 1, slowSeekTime: 300 * time.Millisecond}, 300 * millisecond, 1500 * millisecond},
 		"two stopped of 12":   {fleetConditions{nodeCount: 12, stoppedCount: 2}, 400 * millisecond, 600 * millisecond},
 		"two stopped of 22":   {fleetConditions{nodeCount: 22, stoppedCount: 2}, 400 * millisecond, 600 * millisecond},
 	} {
