@@ -249,7 +249,7 @@ func (c *readCall) readMisses() error {
 		if err := c.readStagedMisses(); err != nil {
 			return err
 		}
-		c.leader.term.Stripes.ReadMisses(c.account.reader, c.tiles)
+		c.leader.term.Stripes.ReadMisses(c.account.reader.BindCaller(c.leader.term), c.tiles)
 		return nil
 	})
 	if err != nil || c.acceptContents() == 0 {

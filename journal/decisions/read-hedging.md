@@ -68,6 +68,23 @@ With credit alone, such a viewer would wait for the slow node, and L7 forbids th
 - For a leader with two scans, whose bands exceed a cache of 10.5 MiB, the model reads 2.0 bytes for each byte served, as a real one did. Each attempt changed that by under 10%, made it worse, or cost more requests:
   evicting fully served extents first, keeping unserved or decoded ones longer, smaller windows, and no read-ahead for gathered viewports. The default cache is 256 times as large.
 
+## The queue of decodes around failed nodes
+
+After a loss on 50 machines, reads at a hot leader waited 3 to 5 s for decode memory although a chunk read took 46 ms, and it kept decoding for seconds after it had lost its shards.
+The model has the whole peak on three or four leaders, two stopped nodes, and 8 or 10% stalled. Each cell is the viewport p99 and the longest read in ms, and the bytes, for three seeds. The middle rows each add one change.
+
+| | 50 nodes | 24 nodes |
+|---|---|---|
+| Before | 559; 2,947; 4.58 | 1,772; 3,427; 5.60 |
+| A decode is not repeated in another flow for being late, and is dropped if its range has arrived | 603; 2,635; 4.21 | 1,117; 3,492; 4.85 |
+| A decode releases memory as its inputs arrive, down to a quarter | 504; 3,088; 4.29 | 643; 1,984; 5.14 |
+| Not kept: an earlier form of that, with 16 KiB of read-ahead for such chunks while decodes queue | 495; 2,060; 4.24 | 710; 2,606; 4.86 |
+
+The last row needs up to 72% more messages. With viewers on 6 connections beside a scan, and two of 12 nodes down, it took the p99 from 101 to 2,893 ms, because the further seeks keep the queue long. With 64 KiB it saved at most 3% of the bytes.
+The longest read varies by a second between schedules. Spare chunks for scans left a second silent node unmarked, and were not kept.
+With another schedule, two cases of `TestSlownessOfAllNodesCausesBoundedWork` sent 0.13 messages for each tile, against its limit of 0.12; the committed schedule has 0.10.
+The decodes of a leader that has lost its term are dropped as well, which the model does not have. The inputs in memory can now reach four times the limit, but the bytes in transit stay about the same.
+
 ## Real processes
 
 22 throttled, RAM-backed nodes on a machine at a load of 77 to 169, with 2,500 viewport tiles a second for 15 s. Every node ran for 100 ms and was then stopped for 200 ms. No request failed.
@@ -92,7 +109,6 @@ Two runs on 270 machines at the whole peak, before the loss of two nodes. The se
 
 - **Reads of a hot slide at followers.** Without leases each read still needs a message to the leader, and the leader's cost is its packets. A second cache would also read the same ranges again.
 - **Decoding on another node.** After a loss on 50 machines, the busiest leader received about 100 MB/s, half of it inputs of decodes. A helper would spread those, but save no byte.
-- **Decoding only the requested tiles.** [Read-ahead](read-ahead.md#on-separate-machines) has the failure of smaller windows for decoded chunks.
 
 ## Waiting costs processor time
 

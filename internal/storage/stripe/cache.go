@@ -51,6 +51,8 @@ type extent struct {
 	promotions   []flow
 	endedCount   int
 	isFinished   bool
+	// isDecoding means that an attempt reads other chunks, or waits to.
+	isDecoding atomic.Bool
 
 	// done publishes the fields after it.
 	done      sched.Event

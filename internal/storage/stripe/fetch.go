@@ -24,13 +24,16 @@ const (
 	// maxAvoidedChunkCount keeps the decodes around slow nodes within those that the loss of two nodes causes.
 	maxAvoidedChunkCount = 2
 	// minToleratingLength exceeds the range that a read of one ordinary tile fetches.
-	minToleratingLength     = 32 << 10
-	minSpareDelay           = 10 * time.Millisecond
+	minToleratingLength = 32 << 10
+	minSpareDelay       = 10 * time.Millisecond
+	// A client's decode keeps the weight of its missing inputs, plus its whole weight divided by tailDivisor.
+	// The limits exist for the bytes in transit, and one slow node would otherwise hold up all decodes.
+	tailDivisor             = 4
 	clientDecodeTimeout     = 5 * time.Second
 	backgroundDecodeTimeout = 5 * time.Minute
 )
 
-var errSuperseded = errors.New("another read has provided the range")
+var errObsolete = fmt.Errorf("%w: %w: the first caller no longer waits for the range", ErrUnreadable, chunkstore.ErrBusy)
 
 // fetchRequest asks for the same range of one or more chunks of a segment.
 type fetchRequest struct {
@@ -51,8 +54,9 @@ type fetchRequest struct {
 	sourceCosts []int
 	// route is nil unless an earlier fetch was cut off from too many chunks.
 	route *relayRoute
-	// superseded, unless nil, is set once another fetch has provided the result.
-	superseded *sched.Event
+	// extent and caller are nil except for a client's read. Other fetches may be reading the same extent.
+	extent *extent
+	caller Caller
 }
 
 // fetch reads its targets, and if they fail or are slow, enough other chunks to decode them.
@@ -64,7 +68,8 @@ type fetch struct {
 	startedAt  time.Duration
 	isStarted  []bool
 	sentAt     []time.Duration
-	hasMemory  bool
+	// heldWeight is the fetch's part of the decode memory.
+	heldWeight int64
 	// nextRoute is set if the fetch must start again through a relay.
 	nextRoute *relayRoute
 	isEnded   atomic.Bool
@@ -117,7 +122,12 @@ func (f *fetch) readChunks() error {
 		defer func(startedAt time.Duration) { latency.ReadDecode.Record(scheduler.Now() - startedAt) }(scheduler.Now())
 	}
 	latency.CountHedge(f.hedgeCause)
-	if f.waitForMemory(timeout) {
+	if f.extent != nil {
+		f.extent.isDecoding.Store(true)
+	}
+	if hasMemory := f.waitForMemory(timeout); f.isObsolete() {
+		return errObsolete
+	} else if hasMemory {
 		f.nextRoute = f.readSources()
 	} else if !f.isComplete(f.getProgress()) {
 		return fmt.Errorf("%w: %w: no memory for a degraded read within %v", ErrUnreadable, chunkstore.ErrBusy, timeout)
@@ -131,8 +141,10 @@ func (f *fetch) getDecodeWeight() int64 {
 
 // acquireMemory reports whether the fetch holds the memory for a decode within timeout.
 func (f *fetch) acquireMemory(timeout time.Duration) bool {
-	f.hasMemory = f.hasMemory || f.store.decodeMemory[f.priority].Acquire(uint64(f.flow), f.getDecodeWeight(), timeout)
-	return f.hasMemory
+	if f.heldWeight == 0 && f.store.decodeMemory[f.priority].Acquire(uint64(f.flow), f.getDecodeWeight(), timeout) {
+		f.heldWeight = f.getDecodeWeight()
+	}
+	return f.heldWeight > 0
 }
 
 // waitForMemory is acquireMemory, but it ends early if the targets arrive.
@@ -142,18 +154,23 @@ func (f *fetch) waitForMemory(timeout time.Duration) bool {
 			return true
 		}
 	}
-	return f.hasMemory || !f.isComplete(f.getProgress()) && f.acquireMemory(timeout)
+	return f.heldWeight > 0 || !f.isComplete(f.getProgress()) && f.acquireMemory(timeout)
 }
 
-func (f *fetch) releaseMemory() {
-	if f.hasMemory {
-		f.store.decodeMemory[f.priority].Release(uint64(f.flow), f.getDecodeWeight())
-		f.hasMemory = false
+func (f *fetch) releaseMemory() { f.reduceMemory(0) }
+
+// reduceMemory releases what the fetch holds beyond weight.
+func (f *fetch) reduceMemory(weight int64) {
+	if f.heldWeight > weight {
+		f.store.decodeMemory[f.priority].Release(uint64(f.flow), f.heldWeight-weight)
+		f.heldWeight = weight
 	}
 }
 
-// isObsolete reports whether another fetch has provided the result.
-func (f *fetch) isObsolete() bool { return f.superseded != nil && f.superseded.IsSet() }
+// isObsolete reports whether another fetch has provided the result, or its caller has gone.
+func (f *fetch) isObsolete() bool {
+	return f.extent != nil && f.extent.done.IsSet() || f.caller != nil && f.caller.IsStopped()
+}
 
 func (f *fetch) getProgress() fetchProgress {
 	f.mutex.Lock()
@@ -258,6 +275,10 @@ func (f *fetch) readSources() *relayRoute {
 				sched.Sleep(f.store.Scheduler, f.sourceInterval)
 			}
 		}
+		if f.priority != chunkstore.PriorityBackground {
+			weight, missingCount := f.getDecodeWeight(), f.layout.DataCount-progress.readCount
+			f.reduceMemory(weight*int64(missingCount)/int64(f.layout.DataCount) + weight/tailDivisor)
+		}
 		if isHedged {
 			if route := f.findRoute(0); route != nil {
 				return route
@@ -289,7 +310,7 @@ func (f *fetch) decodeTargets() (ranges [][]byte, isDecoded bool, err error) {
 		return ranges, false, nil
 	}
 	if progress.readCount < f.layout.DataCount && progress.lastErr == nil {
-		return nil, false, errSuperseded
+		return nil, false, errObsolete
 	}
 	if progress.readCount < f.layout.DataCount {
 		return nil, false, fmt.Errorf("%w: segment %v: %w", ErrUnreadable, f.layout.ID, progress.lastErr)

@@ -113,7 +113,7 @@ func (f *fetch) tryHedge() bool {
 	if f.acquireMemory(0) && !f.takeCredit(f.layout.DataCount) {
 		f.releaseMemory()
 	}
-	return f.hasMemory
+	return f.heldWeight > 0
 }
 
 // isDiskSample selects the reads that still go to a slow disk, so that its node can tell when it has recovered.

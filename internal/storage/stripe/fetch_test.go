@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/segment"
 )
 
 // meteredClient measures the bytes that are being read at once.
@@ -99,4 +101,61 @@ func TestSlowNodesAreReadIfAStripeHasTooManyToAvoid(t *testing.T) {
 			}
 		})
 	}
+}
+
+type stoppableCaller struct{ sched.Event }
+
+func (c *stoppableCaller) IsStopped() bool { return c.IsSet() }
+
+// writeDegradedSegments returns segments of one tile of 100 KB in each chunk, whose first chunk is on a node that is down.
+func writeDegradedSegments(t *testing.T, c *fakeCluster, writer Store, count int) (segments []testSegment) {
+	const tileSize = 100_000
+	written := c.writeSegment(t, writer, slices.Repeat([]segment.Tile{{Size: tileSize, Data: zeroBytes[:tileSize]}}, 16))
+	for sequence := range uint64(count) {
+		layout := new(*written.layout)
+		layout.ID.Sequence += sequence
+		for position := range layout.Chunks {
+			c.getHolder(layout, position).chunks[layout.GetChunkID(position)] = c.getChunk(written.layout, position)
+		}
+		segments = append(segments, testSegment{layout: layout, tiles: written.tiles})
+	}
+	c.injectFault(written.layout, 0, faultDown)
+	return segments
+}
+
+func TestQueuedDecodesOfAStoppedCallerAreDropped(t *testing.T) {
+	const readCount = 40
+	runSimulation(t, 1, 22, func(c *fakeCluster, writer Store) {
+		segments, store, caller := writeDegradedSegments(t, c, writer, readCount), c.newStore(1), &stoppableCaller{}
+		c.scheduler.Go(func() {
+			sched.Sleep(c.scheduler, 5*time.Millisecond)
+			caller.Set()
+		})
+		sched.RunParallel(c.scheduler, readCount, func(index int) {
+			reads := segments[index].newReads(0, 1)
+			if readForClient(store, Reader{}.BindCaller(caller), reads); reads[0].Data == nil && !errors.Is(reads[0].Err, chunkstore.ErrBusy) {
+				t.Errorf("read %d has error %v, expected its data or ErrBusy", index, reads[0].Err)
+			}
+		})
+		if count := store.GetStats().DecodeCount; count == 0 || count > readCount/4 {
+			t.Errorf("%d ranges were decoded, expected only those that had memory before the stop", count)
+		}
+		segments[readCount-1].checkTiles(t, bindReader(store, Reader{}), 0, 1)
+	})
+}
+
+// Three slow inputs are more than the spare chunks can replace. Five such decodes fit into the memory.
+func TestSlowInputsDoNotHoldUpOtherDecodes(t *testing.T) {
+	const readCount, delay = 15, time.Second
+	runSimulation(t, 1, 22, func(c *fakeCluster, writer Store) {
+		segments, store := writeDegradedSegments(t, c, writer, readCount), c.newStore(1)
+		for position := range 3 {
+			c.getHolder(segments[0].layout, 1+position).delay = delay
+		}
+		startedAt := c.scheduler.Now()
+		sched.RunParallel(c.scheduler, readCount, func(index int) { segments[index].checkTiles(t, bindReader(store, Reader{}), 0, 1) })
+		if elapsed := c.scheduler.Now() - startedAt; elapsed >= 2*delay {
+			t.Errorf("the reads took %v, expected one round of %v", elapsed, delay)
+		}
+	})
 }

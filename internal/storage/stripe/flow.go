@@ -31,6 +31,20 @@ var (
 type Reader struct {
 	account uint32
 	class   clustermap.ReadClass
+	// caller is nil if it always waits for its reads.
+	caller Caller
+}
+
+// Caller is the term of a leader. It must be comparable.
+type Caller interface {
+	// IsStopped reports whether the results of the caller's reads are no longer needed.
+	IsStopped() bool
+}
+
+// BindCaller returns a Reader whose waiting reads fail with chunkstore.ErrBusy, without a decode, once caller has stopped.
+func (r Reader) BindCaller(caller Caller) Reader {
+	r.caller = caller
+	return r
 }
 
 // NewReader returns the Reader of a credential.
@@ -88,7 +102,7 @@ func (s *store) readPending(reader Reader, reads []TileRead, pending []pendingTi
 	if delay := s.latencies.getGatherDelay(reader.account); len(reads) == 1 && delay >= minGatherDelay {
 		s.startGathered(reader, pending, delay)
 	} else {
-		s.startExtents(planReads(pending, s.claimExtents))
+		s.startExtents(reader, planReads(pending, s.claimExtents))
 	}
 	for index := range pending {
 		if slices.ContainsFunc(pending[index].parts, func(part extentPart) bool { return !part.extent.done.IsSet() }) {
@@ -101,7 +115,7 @@ func (s *store) readPending(reader Reader, reads []TileRead, pending []pendingTi
 }
 
 // startExtents reads claimed extents in other tasks, because a promoted read may complete them first.
-func (s *store) startExtents(extentReads []extentRead) {
+func (s *store) startExtents(reader Reader, extentReads []extentRead) {
 	if len(extentReads) == 0 {
 		return
 	}
@@ -114,13 +128,13 @@ func (s *store) startExtents(extentReads []extentRead) {
 			case !e.flow.isInteractive() && s.Scheduler.Now() > deadline:
 				s.finishAttempt(e, layout, nil, false, errStartedLate)
 			default:
-				s.readForFlow(e, layout, e.flow)
+				s.readForFlow(e, layout, e.flow, reader.caller)
 			}
 		})
 	})
 }
 
-func (s *store) readForFlow(e *extent, layout *segment.Layout, reading flow) {
+func (s *store) readForFlow(e *extent, layout *segment.Layout, reading flow, caller Caller) {
 	defer func(startedAt time.Duration) { s.latencies.recordFetch(reading, s.Scheduler.Now()-startedAt) }(s.Scheduler.Now())
-	s.readExtent(e, fetchRequest{layout: layout, priority: reading.getPriority(), flow: reading.getID(), cause: device.CauseRead, superseded: &e.done})
+	s.readExtent(e, fetchRequest{layout: layout, priority: reading.getPriority(), flow: reading.getID(), cause: device.CauseRead, extent: e, caller: caller})
 }

@@ -101,6 +101,6 @@ func (s *store) startGroup(reader Reader, members []pendingTile) {
 		for batch := range slices.Chunk(class, batchSize) {
 			extentReads = append(extentReads, planReads(batch, s.claimExtents)...)
 		}
-		s.startExtents(extentReads)
+		s.startExtents(reader, extentReads)
 	}
 }

@@ -35,7 +35,7 @@ func (s *store) promoteWhileWaiting(reader Reader, reads []TileRead, pending []p
 			layout := pending[index].Layout
 			for _, part := range pending[index].parts {
 				if s.isPromotionFaster(part.extent, promoted) && part.extent.addAttempt(promoted) {
-					s.Scheduler.Go(func() { s.readForFlow(part.extent, layout, promoted) })
+					s.Scheduler.Go(func() { s.readForFlow(part.extent, layout, promoted, reader.caller) })
 				}
 			}
 		}
@@ -68,12 +68,12 @@ func (s *store) getPromotionInterval(current flow, pending []pendingTile, waited
 }
 
 // isPromotionFaster reports whether a read for promoted would probably overtake the first read of e. It would not
-// if both wait for the network or for processors.
+// if both wait for the network or for processors, and a decode is late in any flow.
 func (s *store) isPromotionFaster(e *extent, promoted flow) bool {
 	means := s.latencies.getAccount(promoted.account).means
 	expected := means[promoted.shape]
 	return e.flow.account != promoted.account || 100*means[e.flow.shape] >= slowShapePercent*expected ||
-		100*(s.Scheduler.Now()-e.createdAt.clock) >= lateReadPercent*expected
+		!e.isDecoding.Load() && 100*(s.Scheduler.Now()-e.createdAt.clock) >= lateReadPercent*expected
 }
 
 // waitForExtents reports whether all extents of pending are done within timeout.
