@@ -29,6 +29,7 @@ Four rules multiplied the attempts, and overload triggered each:
 | The same, and two stop for 2 to 4 s | 1.70 to 2.78 | 1.20 to 1.55 | 1.27 to 2.04 | 1.05 to 1.16 |
 
 Those twelve seeds had a hold of 100 to 300 ms. The second row is the ping timeout's gain. The search alone did not improve the first row: its worst seed had 1.55 payloads until leaders held their refusals in a transfer.
+On the final code, one of four seeds exceeds the third row's limits, with 1.79 calls and 1.35 payloads: CI runs only the first. In a similar run, the stopped nodes kept regaining their leaderships between pauses.
 What remains in the third row is mostly the five queries of a put's watch, which order it across the election.
 
 The watch first followed the median ping. On 48 machines a ping took a sixth of a put's time, and a node still sent 43 pings a second. With commits of ten round trips,

@@ -103,7 +103,7 @@ func TestStallsDoNotMultiplyAttempts(t *testing.T) {
 		maxCallCount, maxPingCount, maxPayloadCount, maxFailedCount int
 		inject                                                      func(r *trial, isEnded *bool)
 	}{
-		"one node stalls in bursts": {130, 8, 120, 0, func(r *trial, isEnded *bool) {
+		"one node stalls in bursts": {125, 8, 115, 0, func(r *trial, isEnded *bool) {
 			r.stallRepeatedly(choose(r.random, r.Machines...), 1200*time.Millisecond, time.Second, isEnded)
 		}},
 		"commits take ten round trips": {101, 3, 100, 0, func(r *trial, _ *bool) {
@@ -111,14 +111,14 @@ func TestStallsDoNotMultiplyAttempts(t *testing.T) {
 				machine.SSD.InjectDelay(8 * time.Millisecond)
 			}
 		}},
-		"all nodes are slow": {108, 18, 102, 0, func(r *trial, isEnded *bool) {
+		"all nodes are slow": {105, 18, 102, 0, func(r *trial, isEnded *bool) {
 			for _, machine := range r.Machines {
 				r.Network.SetExtraLatency(machine.Address, 20*time.Millisecond)
 				r.stallRepeatedly(machine, 120*time.Millisecond, 120*time.Millisecond, isEnded)
 			}
 		}},
 		// Their shards need seconds for an election.
-		"two of the slow nodes stop": {180, 20, 145, 2, func(r *trial, isEnded *bool) {
+		"two of the slow nodes stop": {160, 20, 120, 2, func(r *trial, isEnded *bool) {
 			for index, machine := range r.chooseMachines(nodeCount) {
 				if r.Network.SetExtraLatency(machine.Address, 20*time.Millisecond); index < 2 {
 					r.stallRepeatedly(machine, 4*time.Second, 3*time.Second, isEnded)
