@@ -243,3 +243,9 @@ The first change's own gain is within the noise: its function fell from 9.7% of 
 One run of puts served 123%, because its batches were larger than those of the closed loop; another with `overload.sh s3` served 119%, with 4 unknown outcomes. Neither shows 95%, with this noise.
 
 `retry-storm.sh`, one run each on that machine: full service after 7 s for puts and for gets with a timeout of 3 s, and after 12 and 5 s with one of 1 s. The last failure came after 6 s at most; the 12 s are a later p99 above 1 s.
+
+The testers' storm of puts, shortened to require 95% of the calls from 10 s after the pause, passed in two of three runs. The third needed about 20 s, at a measured capacity of 1,144 puts a second; one at 1,242 needed about 12.
+dd6750b1 passed twice beside them, but its cores had measured only 549 and 731. So L8 is not shown to hold, and a regression is not ruled out.
+
+**An expiry wave of whole studies** (P12), with DICOMweb keys on 12 throttled nodes at half the peak share, did not raise the put p99 of any second much: at most 28 ms against 29 before it, and 75 against 71 in a noisier run.
+6ff2f6d9 had 21 and 50. The report had several times that load and requests of 1,000 keys, which the shared machine could not run, so it stays open.
