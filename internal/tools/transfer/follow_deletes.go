@@ -29,8 +29,9 @@ type laterChanges struct {
 	cursor     string
 	localities map[string]bool
 	hasPurge   bool
-	// These are the first client.ChangePage.CompleteUntil that is not zero, and the last one.
-	firstReadUntil, lastReadUntil time.Time
+	// These are values of client.ChangePage.CompleteUntil: the first of the round that is not zero, the first since the absent keys
+	// were last counted, and the last.
+	firstReadUntil, countedReadUntil, lastReadUntil time.Time
 }
 
 func (f *follower) ownsKey(key string) bool {
@@ -55,8 +56,12 @@ func (r *round) deleteRanges(ctx context.Context, ranges []tile.SlideRange, list
 // again unless they fit one group.
 func (r *round) deleteAbsentKeys(ctx context.Context, ranges []tile.SlideRange, listed keySet) error {
 	var group []string
-	count := 0
+	count, counted, isPartition := 0, keySet{}, r.Partition.Count > 1
+	r.later.countedReadUntil = time.Time{}
 	err := r.visitAbsentKeys(ctx, ranges, listed, func(_ context.Context, keys []string) error {
+		for index := 0; isPartition && index < len(keys); index++ {
+			counted.add(keys[index])
+		}
 		if count += len(keys); count <= deleteGroupSize {
 			group = append(group, keys...)
 		}
@@ -68,6 +73,12 @@ func (r *round) deleteAbsentKeys(ctx context.Context, ranges []tile.SlideRange, 
 	if err == nil && count > deleteGroupSize {
 		group = nil
 		err = r.visitAbsentKeys(ctx, ranges, listed, func(ctx context.Context, keys []string) (err error) {
+			// All groups then share one wait for the other partitions. A key that has vanished since is in a later round.
+			if isPartition && count <= maxKeySetSize {
+				keys = slices.DeleteFunc(keys, func(key string) bool { return !counted.contains(key) })
+			} else {
+				r.later.countedReadUntil = time.Time{}
+			}
 			for group = append(group, keys...); err == nil && len(group) >= deleteGroupSize; group = group[deleteGroupSize:] {
 				err = r.deleteGroup(ctx, group[:deleteGroupSize])
 			}
@@ -207,6 +218,7 @@ func (r *round) copyLaterChanges(ctx context.Context) error {
 		}
 		if r.later.cursor = page.Cursor; !page.HasMore {
 			r.later.firstReadUntil, r.later.lastReadUntil = cmp.Or(r.later.firstReadUntil, page.CompleteUntil), page.CompleteUntil
+			r.later.countedReadUntil = cmp.Or(r.later.countedReadUntil, page.CompleteUntil)
 			r.progress.ReadUntil = cmp.Or(page.CompleteUntil, r.progress.ReadUntil)
 			return nil
 		}

@@ -41,7 +41,7 @@ func (r *round) waitForPartitions(ctx context.Context, keys []string) error {
 	}
 	absentAt := r.later.firstReadUntil
 	if r.later.hasPurge || slices.ContainsFunc(keys, func(key string) bool { return r.later.localities[tile.GetLocalityPrefix(key)] }) {
-		absentAt = r.later.lastReadUntil
+		absentAt = r.later.countedReadUntil
 	}
 	if absentAt.IsZero() || r.later.lastReadUntil.IsZero() {
 		return errPartitionBehind

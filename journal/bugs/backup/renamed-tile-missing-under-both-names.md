@@ -22,6 +22,9 @@
 A second tester, a model, renamed the tile again while its second name's partition was stopped. That partition then had nothing to copy, and the third had passed only the first rename.
 After a timeout, every partition is now checked (`TestFollow/partition-twice`). If the stopped partition resumes between the two, it finds its name absent and the delete proceeds. That remains (read, not run).
 
+That tester also found a regression: in a directory that still got puts, each group of 16,384 deletes waited for an interval. The groups now have only keys that were absent when all were counted, and share one wait.
+Only the tester's script covers that.
+
 ## Still open: the copy of the new name fails
 
 If the backup is full, or at its quota, it can store the new name only after the delete. So it either lacks both names for a while, or never continues, which `TestFollow/quota` forbids.
