@@ -149,3 +149,10 @@ func TestLeaderChangesDoNotProlongTheWaitOfATrickleOfDeletes(t *testing.T) {
 		}
 	})
 }
+
+func TestCheckpointsOfADirectoryForEachTileStayWithinTheAmplificationLimit(t *testing.T) {
+	expectExcessAmplification(t, simcluster.Options{}, nil, func(r *trial) {
+		putTilesNamed(r.Cluster, r.observer.client, 8000, 400, func(index int) string { return "study/" + getRandomName(index, 32) + "/data" })
+		r.Sleep(checkpoint.MaxDelay + checkpointTime)
+	})
+}

@@ -28,6 +28,12 @@ Simulation, 3+2, whole slides expire after 300 s, three turnovers, T = 24 h. Eac
 
 These runs end before a base is overdue. That adds a 15th to the checkpoints' cost (computed). Until then the chain keeps its garbage: 90 MB beside 48 MB of live tiles with 2,000 bytes.
 
+## Open: a directory for each tile
+
+A tester, a model, measured `bench turnover --layout uuid` at 3+2 on real processes: 1,000-byte tiles went from 1.84x to 2.08x, and 600-byte tiles from 1.82x, without any checkpoint, to 2.19x.
+The proof above does not cover that. The runs have about 165 bytes for each tile, presumably with catalog and slide records that a recovery could derive. Leaving them out was not tried, for lack of time.
+The deadline stays, because a shard without a checkpoint is worse. `TestCheckpointsOfADirectoryForEachTileStayWithinTheAmplificationLimit` is expected to fail.
+
 ## What failed on the way
 
 - A deadline of T/2 failed four tests of wear. Their tiles live for 30 s, so a delay really saves their records, and durability should not depend on T.
