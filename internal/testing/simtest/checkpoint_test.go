@@ -489,7 +489,7 @@ func TestPowerFailsInMidCheckpoint(t *testing.T) {
 }
 
 // Tiles of 200 bytes have random keys and attributes of five times their size, which checkpoints cannot afford.
-func TestCheckpointsStayWithinTheWriteBudget(t *testing.T) {
+func TestCheckpointsExceedTheWriteBudgetOnlyByOneCopyAtTheirDeadline(t *testing.T) {
 	t.Parallel()
 	simcluster.Run(t, simcluster.Options{Seed: 1, NodeCount: 12, ShardCount: 1}, func(c *simcluster.Cluster) {
 		connected := c.Initialize()
@@ -514,6 +514,14 @@ func TestCheckpointsStayWithinTheWriteBudget(t *testing.T) {
 			c.Fatalf("amplification is %.2fx: %v", current.CapacityAmplification, current.CapacityBytesWritten)
 		}
 		c.WaitForStatus("a checkpoint at its deadline", checkpoint.MaxDelay, func(current *status.Status) bool { return current.CheckpointLagSeconds == 0 })
+		// The 1,000 base-36 digits of a record have 646 bytes of entropy, and 8+2 adds a quarter. No record may be written twice.
+		const minBytes = 40 * 500 * 646 * 5 / 4
+		c.Sleep(10 * time.Minute)
+		current := c.GetStatus()
+		checkpointBytes := current.CapacityBytesWritten["checkpoint"]
+		if checkpointBytes > minBytes*115/100 || current.CapacityBytesWritten.GetTotal()-checkpointBytes > 2*current.LogicalBytesWritten {
+			c.Fatalf("the writes are %v, expected checkpoints of at most 1.15 times %d bytes, and 2.0x beside them", current.CapacityBytesWritten, minBytes)
+		}
 	})
 }
 

@@ -32,6 +32,8 @@ These runs end before a base is overdue. That adds a 15th to the checkpoints' co
 
 A tester, a model, measured `bench turnover --layout uuid` at 3+2 on real processes: 1,000-byte tiles went from 1.84x to 2.08x, and 600-byte tiles from 1.82x, without any checkpoint, to 2.19x.
 The proof above does not cover that. The runs have about 165 bytes for each tile, presumably with catalog and slide records that a recovery could derive. Leaving them out was not tried, for lack of time.
+With 2 KB tiles in the layout `single-frame`, seals fell behind, and the SSDs wrote 10.5x instead of 6.0x. By reading, the forced runs spend the nodes' estimate of the cluster's budget, which limits a shard to one seal at a time.
+Dropping the rule of 16 MiB might pass that script, whose tiles live for under a minute, but would save nothing for tiles that outlive 2 minutes.
 The deadline stays, because a shard without a checkpoint is worse. `TestCheckpointsOfADirectoryForEachTileStayWithinTheAmplificationLimit` is expected to fail.
 
 ## What failed on the way
@@ -46,4 +48,4 @@ The deadline stays, because a shard without a checkpoint is worse. `TestCheckpoi
 
 `TestSealedTilesReachACheckpointWhateverTheWriteBudget` draws overwrites, splits and restarts for four shapes, and erases all SSDs under the load. It failed before the fix.
 `TestRunsPastTheirDeadlineStayWithinTheAmplificationLimit`, `TestRunsPastTheirDeadlineLeaveCompactionItsBudget` and `TestBacklogDeadline` cover the rest. 
-The second half of `TestCheckpointsStayWithinTheWriteBudget` required the bug: a lag of 10 minutes, and its warning. It now requires the checkpoint, and `TestStatusWarnsOfALaggingCheckpoint` the warning.
+The second half of `TestCheckpointsStayWithinTheWriteBudget` required the bug: a lag of 10 minutes, and its warning. As `TestCheckpointsExceedTheWriteBudgetOnlyByOneCopyAtTheirDeadline` it requires the checkpoint and bounds its size by the entropy of the records, and `TestStatusWarnsOfALaggingCheckpoint` the warning.
