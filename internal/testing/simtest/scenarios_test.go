@@ -80,15 +80,29 @@ func (r *trial) startSeal(name string) {
 		rest = append(rest, r.newTile(name+"-rest/filler", max(missingSize, 16)))
 	}
 	r.Require(r.observer.putTiles(background, first...))
+	if r.putUntilCapacityWrite(rest) {
+		return
+	}
+	// The random delay of a seal ends once half a stripe more is staged.
+	var margin []client.Tile
+	for index := range 12 {
+		margin = append(margin, r.newTile(fmt.Sprint(name, "-rest/margin-", index), 16<<10))
+	}
+	if !r.putUntilCapacityWrite(margin) {
+		r.Fatalf("no seal has started")
+	}
+}
+
+// putUntilCapacityWrite puts tiles in the background, and reports whether a capacity disk is written within a second.
+func (r *trial) putUntilCapacityWrite(tiles []client.Tile) bool {
 	ended := &sched.Event{}
 	r.backgroundPuts = append(r.backgroundPuts, ended)
 	r.Main.Go(func() {
-		_ = r.observer.putTiles(background, rest...)
+		_ = r.observer.putTiles(background, tiles...)
 		ended.Set()
 	})
-	if _, isFound := r.waitForStep(time.Second, func(step simcluster.Step) bool { return step.Kind == simcluster.StepCapacityWrite }); !isFound {
-		r.Fatalf("no seal has started")
-	}
+	_, isFound := r.waitForStep(time.Second, func(step simcluster.Step) bool { return step.Kind == simcluster.StepCapacityWrite })
+	return isFound
 }
 
 func TestReturningNodeResurrectsNoTile(t *testing.T) {
