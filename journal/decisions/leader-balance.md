@@ -41,6 +41,8 @@ In the planner alone, two adjacent failed nodes of 600 cause 25 transfers, and n
 ## Wrong guesses
 
 - "A limit on optional transfers is enough." A node still led 13 of a share of 4. Demoted nodes had to hand over, and all but one neighbour declined for 30 s. That refusal now lasts 3 s, and then only stops optional transfers.
+- "A peer's heartbeats show a transfer within 0.5 s." With slow SSDs the election takes longer, and five senders filled one node up to 13. The quota of a peer now lasts 3 s, and 16 seeds gave 7 to 12.
+  That quota then delayed the spread of a dead node's shards, so those are exempt.
 - A sync lag of 400 ms as a stall, which frees a handover from the budget: queued delays of 80 ms reach that, and the control group changed its leader 8 times a minute. It is 1 s.
 
 ## Latency probes

@@ -258,14 +258,14 @@ type heartbeat struct {
 	hearsRecipient bool
 	// declinesLeadership is set while the sender's SSD is slow or its replicas are catching up.
 	declinesLeadership bool
-	// declinesOptionalTransfers needs clustermap.Level4, because it shares the byte of declinesLeadership.
-	declinesOptionalTransfers bool
+	// These need clustermap.Level4, because they share the byte of declinesLeadership.
+	declinesOptionalTransfers, isFullOfLeaders bool
 	// recipientPosition is the sender's record of the recipient. checkedPosition is the recipient's record
 	// of the sender that the sender has last found in its history.
 	recipientPosition, checkedPosition journalPosition
 }
 
-const declinesOptionalFlag = 2
+const declinesOptionalFlag, fullOfLeadersFlag = 2, 4
 
 // batch is what one node sends to another: the version, the fields below in order, and then the
 // payloads of all messages, concatenated.
@@ -291,6 +291,9 @@ func (b *batch) encode() []byte {
 		if h.declinesOptionalTransfers {
 			buffer[len(buffer)-1] |= declinesOptionalFlag
 		}
+		if h.isFullOfLeaders {
+			buffer[len(buffer)-1] |= fullOfLeadersFlag
+		}
 		buffer = h.checkedPosition.appendTo(h.recipientPosition.appendTo(buffer))
 	}
 	return wire.AppendBytes(buffer, b.messages)
@@ -306,7 +309,8 @@ func readBatch(reader *wire.Reader) batch {
 		h := &result.heartbeat
 		h.address, h.isRequest, h.hearsRecipient = reader.Text(), reader.Bool(), reader.Bool()
 		flags := reader.Byte()
-		h.declinesLeadership, h.declinesOptionalTransfers = flags&^declinesOptionalFlag != 0, flags&declinesOptionalFlag != 0
+		h.declinesLeadership, h.declinesOptionalTransfers = flags&^(declinesOptionalFlag|fullOfLeadersFlag) != 0, flags&declinesOptionalFlag != 0
+		h.isFullOfLeaders = flags&fullOfLeadersFlag != 0
 		h.recipientPosition, h.checkedPosition = readPosition(reader), readPosition(reader)
 	}
 	result.messages = reader.Bytes()

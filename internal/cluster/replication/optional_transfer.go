@@ -16,8 +16,8 @@ const (
 	// A node declines optional transfers from fullLeaderPercent of its share, and starts them above excessLeaderPercent.
 	fullLeaderPercent, excessLeaderPercent = 150, 200
 	// In quotaTicks, a node starts only one follower's part of a share as optional transfers to one peer. The peer's
-	// heartbeats then include them.
-	quotaTicks = transferTimeoutTicks + 1
+	// heartbeats then include them, even if slow SSDs delay the elections.
+	quotaTicks = transferRetryTicks
 )
 
 // leaderLimits is the numbers of leaderships that follow from one map.
@@ -142,6 +142,18 @@ func (r *replica) startHandover(current *clustermap.Map, placement []clustermap.
 	r.startTransfer(slices.Concat([]clustermap.NodeID{planned}, r.host.listOptionalTargets(ranked), ranked), tick)
 }
 
+// acceptsOwnShard reports whether the peer takes a shard that the map assigns to it. One that declines optional transfers
+// does so only from a node that has clearly more leaderships.
+func (p *peer) acceptsOwnShard() bool {
+	switch {
+	case !p.isLive.Load() || p.declinesLeadership.Load():
+		return false
+	case p.isFullOfLeaders.Load():
+		return p.host.hasExcessLeaders()
+	}
+	return !p.declinesOptionalTransfers.Load() || p.host.isFullOfLeaders()
+}
+
 // moveToBetterLeader hands over to the preferred leader or, while that cannot lead, to a node that ranks before this one.
 // Elections favor its successor, which has the longest log but would lead all its shards.
 func (r *replica) moveToBetterLeader(current *clustermap.Map, placement []clustermap.NodeID, tick int64) {
@@ -149,15 +161,21 @@ func (r *replica) moveToBetterLeader(current *clustermap.Map, placement []cluste
 	for _, id := range [...]clustermap.NodeID{placement[0], planned} {
 		if id == h.config.NodeID {
 			return
-		} else if id != 0 && h.getPeer(id).isLive.Load() && !h.getPeer(id).declinesLeadership.Load() &&
-			(!h.getPeer(id).declinesOptionalTransfers.Load() || h.isFullOfLeaders()) {
+		} else if id != 0 && h.getPeer(id).acceptsOwnShard() {
 			r.startTransfer([]clustermap.NodeID{id}, tick)
 			return
 		}
 	}
 	ranked := clustermap.RankLeaders(placement, r.key.shard)
-	if !h.hasExcessLeaders() {
-		ranked = ranked[:max(slices.Index(ranked, h.config.NodeID), 0)]
+	better := ranked[:max(slices.Index(ranked, h.config.NodeID), 0)]
+	if !h.getPeer(placement[0]).isLive.Load() {
+		// The ranks spread the shards of a dead node evenly, and their new leader must not wait for a quota.
+		r.startTransfer(h.listOptionalTargets(better), tick)
 	}
-	r.startOptionalTransfer(ranked, tick)
+	if h.hasExcessLeaders() {
+		better = ranked
+	}
+	if r.leader.transfer.target == nil {
+		r.startOptionalTransfer(better, tick)
+	}
 }

@@ -42,6 +42,7 @@ type peer struct {
 	isSendFailing             atomic.Bool
 	declinesLeadership        atomic.Bool
 	declinesOptionalTransfers atomic.Bool
+	isFullOfLeaders           atomic.Bool
 	// isDemoted is clustermap.Node.IsDemoted. No request waits for such a peer while others can replace it.
 	isDemoted atomic.Bool
 	// isLate means that a copy entry has replaced a fragment of the peer, which has acknowledged nothing since.
@@ -207,6 +208,7 @@ func (p *peer) acceptBatch(received *batch) bool {
 	if peerHeartbeat := &received.heartbeat; received.hasHeartbeat {
 		p.isReceivingFromThisNode = peerHeartbeat.hearsRecipient && peerHeartbeat.recipientPosition.bootID == p.host.boots.getCurrent().bootID
 		p.declinesOptionalTransfers.Store(peerHeartbeat.declinesOptionalTransfers)
+		p.isFullOfLeaders.Store(peerHeartbeat.isFullOfLeaders)
 		// A demoted peer may be unable to receive the map that says so.
 		declines := peerHeartbeat.declinesLeadership || p.isDemoted.Load()
 		p.declinesLeadership.Store(declines || received.space.isSSDNearlyFull() && !p.host.getSpace().isSSDNearlyFull())
@@ -324,7 +326,7 @@ func (p *peer) sendBatch() {
 		sent.heartbeat = heartbeat{
 			address: h.self.getAddress(), isRequest: tick-p.neededTick.Load() < heartbeatLingerTicks, hearsRecipient: p.hasReceived(),
 			declinesLeadership: tick < h.declineLeadershipTick.Load() || h.mustHandOver(), checkedPosition: p.checkedPosition,
-			declinesOptionalTransfers: h.declinesOptionalTransfers(tick),
+			declinesOptionalTransfers: h.declinesOptionalTransfers(tick), isFullOfLeaders: h.isFullOfLeaders(),
 		}
 		if len(p.positions) > 0 {
 			sent.heartbeat.recipientPosition = p.positions[len(p.positions)-1]

@@ -151,8 +151,9 @@ func TestBurstsOfATenthOfTheNodesCauseBoundedWork(t *testing.T) {
 			if result.maxLeaderCount > leaderShare*3/2 || result.electionCount > 6*leaderShare*len(noisy) || result.versionCount > 20 || result.pushRate > 0.1 {
 				t.Errorf("expected at most 1.5 shares on a node, 6 shares of transfers for each slow node, 20 versions and 0.1 pushes a second")
 			}
-			if result.probeRate > 30 || result.demotedCount+result.sheddingCount < len(noisy)-1 {
-				t.Errorf("expected at most 30 probes a second, and verdicts on the slow nodes")
+			// A node may spend its 256 saved rounds in this minute.
+			if result.probeRate > 9+256*8/60 || result.demotedCount+result.sheddingCount < len(noisy)-1 {
+				t.Errorf("expected at most 43 probes a second, and verdicts on the slow nodes")
 			}
 		})
 	})
