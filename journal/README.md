@@ -11,6 +11,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Aligned rounds](decisions/aligned-rounds.md)
 - [S3 GETs without a waiting goroutine](decisions/async-get.md)
 - [The audit log](decisions/audit-log.md)
+- [One budget for avoiding live nodes](decisions/avoidance-budget.md)
 - [Batch reads over HTTP](decisions/batch-reads.md)
 - [Import from another S3 store](decisions/bucket-import.md)
 - [Usage of each bucket](decisions/bucket-usage.md)
@@ -49,6 +50,9 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The slowest cells of each interface](decisions/interfaces.md)
 - [Large objects](decisions/large-objects.md)
 - [Sending a slide's requests to its leader's node](decisions/leader-affinity.md)
+- [Bounds on leaderships, verdicts and map versions](decisions/leader-balance.md)
+- [Leaders by load](decisions/leader-load.md)
+- [One search for a missing leader](decisions/leader-search.md)
 - [The leader's SSD is one of five](decisions/leader-ssd-stall.md)
 - [Legal holds](decisions/legal-holds.md)
 - [The position of a TileLoader under Lightning](decisions/lightning-position.md)
@@ -61,6 +65,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [One write ledger measures worse than four](decisions/one-write-ledger.md)
 - [What an operator sees, encryption, and containers](decisions/operator-view.md)
 - [Overload: windows that follow the cluster's speed](decisions/overload.md)
+- [A paced ring](decisions/paced-ring.md)
 - [Packing tiles into stripes](decisions/packing.md)
 - [Pebble's settings](decisions/pebble.md)
 - [Placement groups](decisions/placement-groups.md)
@@ -75,6 +80,8 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Spellings of a rack label](decisions/rack-labels.md)
 - [Racks, and which nodes are safe to stop](decisions/racks.md)
 - [Read-ahead and the cache](decisions/read-ahead.md)
+- [Bursts of single reads](decisions/read-bursts.md)
+- [Hedged reads under overload](decisions/read-hedging.md)
 - [Isolation of readers](decisions/read-isolation.md)
 - [The read path's CPU time](decisions/read-path.md)
 - [Rebalancing and widening](decisions/rebalance.md)
@@ -96,6 +103,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [One selection by name](decisions/selection-by-name.md)
 - [One owner for each piece of shard state](decisions/shard-ownership.md)
 - [Shard state: one index, conditional relocation, no seal intent](decisions/shard-state.md)
+- [Shared connections, and other packets that carry nothing](decisions/shared-connections.md)
 - [What bounds shuffled reads](decisions/shuffled-reads.md)
 - [Caching of responses to tokens and presigned URLs](decisions/signed-url-caching.md)
 - [The whole-cluster simulation](decisions/simulation.md)
@@ -133,6 +141,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [What the fixes of level 4 cost](measurements/cost-of-level-4.md)
 - [Figures of earlier versions that were not repeated](measurements/earlier-figures.md)
 - [Separate machines at level 3](measurements/fleet-level-3.md)
+- [Separate machines at level 4](measurements/fleet-level-4.md)
 - [Separate machines through S3 with TLS](measurements/fleet-through-s3.md)
 - [The cost of an idle node](measurements/idle-cost.md)
 - [Independent check of the slide index, paged segments, slow nodes and the change feed](measurements/independent-check-density.md)
@@ -163,6 +172,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Three flags refused `30d`, `010` was 8, and a replacement lacked the balancer's name](bugs/access/flag-values-and-shared-names.md)
 - [A flood of connections closed those of other callers (row 52)](bugs/access/flood-closes-other-connections.md)
 - [Clocks that were set back reopened Zarr's grace time under a lock](bugs/access/grace-time-reopens.md)
+- [Any credential read directory names from the shard boundaries](bugs/access/map-shows-foreign-names.md)
 - [During an upgrade, `--expires` made a credential that never expired](bugs/access/mixed-release-drops-credential-expiry.md)
 - [Concurrent object lock calls shortened a retention](bugs/access/object-lock-race.md)
 - [A version 1 node that missed the finalization honored revoked credentials](bugs/access/old-release-node-ignores-revocation.md)
@@ -263,9 +273,12 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A split's child took a term of its parent for its own](bugs/cluster/child-takes-parents-term-for-its-own.md)
 - [A node at another's address acknowledged that node's chunks (B1)](bugs/cluster/chunks-acknowledged-by-another-node.md)
 - [Without the control group, a Go client could not follow an earlier split](bugs/cluster/client-misses-split-without-control-group.md)
+- [A clock step during a shutdown expired tiles before `upgrade finalize`](bugs/cluster/clock-step-before-finalization.md)
 - [A mass delete of large objects left their pieces past the reclaim time](bugs/cluster/collector-drops-removals.md)
+- [One node led the control group, the change log and a full share of shards](bugs/cluster/control-and-feed-share-a-leader.md)
 - [The control leader could deadlock](bugs/cluster/control-leader-deadlock.md)
 - [A rule of 100 years expires a tile dated 1970 (A17)](bugs/cluster/cutoff-before-1970.md)
+- [A demotion never ended under a control leader of version 2.1](bugs/cluster/demotion-outlasts-its-leader.md)
 - [A displaced node could not rejoin as the fifth node](bugs/cluster/displaced-node-cannot-rejoin.md)
 - [A drain freed chunks that another shard still read (B4)](bugs/cluster/drain-frees-chunks-that-other-shards-read.md)
 - [`node drain` counted lost nodes among the five that must remain (B16)](bugs/cluster/drain-guard-counts-lost-nodes.md)
@@ -282,6 +295,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The handoff of a split could exceed the largest log command](bugs/cluster/handoff-exceeds-command-size.md)
 - [`health` ignored the credential leases](bugs/cluster/health-ignores-leases.md)
 - [`health` was `unavailable` if only `status` missed a leader (row 28)](bugs/cluster/health-unavailable-without-a-report.md)
+- [A few nodes reached 2.2 GB at their start](bugs/cluster/heap-never-collected.md)
 - [A client's call to a hung handler never timed out on a busy connection](bugs/cluster/hung-call-on-busy-connection.md)
 - [A shard that became idle cut its slides into parts that shared a stripe](bugs/cluster/idle-shard-cuts-slides.md)
 - [`init --no-wait` forgot the settings of the cluster](bugs/cluster/init-forgets-its-flags.md)
@@ -290,6 +304,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Large copies could evict each other](bugs/cluster/large-copies-evict-each-other.md)
 - [On saturated processors, late probes multiplied the reads of a batch](bugs/cluster/late-probes-multiply-bulk-reads.md)
 - [Without the control group, a leader with a stale map did not serve (row 35)](bugs/cluster/leader-with-stale-map.md)
+- [Leaderships piled up on a few nodes under overload](bugs/cluster/leaderships-pile-up.md)
 - [A closed log stream killed nodes, and a blocked one stopped a shard (F2, F11)](bugs/cluster/log-stream-stops-node.md)
 - [Lost nodes count as unreachable witnesses](bugs/cluster/lost-nodes-count-as-witnesses.md)
 - [A lost staged tile left the health at `degraded`](bugs/cluster/lost-staged-tile-only-degraded.md)
@@ -414,6 +429,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 - [Responses differed from the S3 API reference](bugs/gateway/api-reference.md)
 - [With tcp_notsent_lowat, a killed gateway cut archives inside a header](bugs/gateway/archive-unsent-limit.md)
+- [A gateway that its own load had saturated was demoted, and served 60% of its capacity](bugs/gateway/busy-gateway-is-demoted.md)
 - [An unreachable catalog held up other puts, and a partial partition refused new slides (row 44)](bugs/gateway/catalog-outage-delays-other-puts.md)
 - [`s5cmd mv` of a key with a space moved another object](bugs/gateway/copy-source-with-space.md)
 - [An early refusal of a large PUT reached a slow sender as a broken pipe](bugs/gateway/early-refusal-resets-connection.md)
@@ -422,6 +438,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Each connection kept its last page of the feed in memory](bugs/gateway/feed-pages-stay-in-memory.md)
 - [The shipped HAProxy files stalled requests after a machine's failure](bugs/gateway/haproxy-files-stall.md)
 - [The HAProxy configuration rejected a browser's certificate](bugs/gateway/haproxy-rejects-s3-certificate.md)
+- [A deposed leader's answer to a write dropped the reads that a gateway held](bugs/gateway/held-reads-lost-at-a-deposed-leader.md)
 - [Overlapping or mixed-case `s3_domains` selected the wrong bucket](bugs/gateway/host-name-selects-wrong-bucket.md)
 - [An interrupted download was logged as denied, without its owner](bugs/gateway/interrupted-download-logged-as-denied.md)
 - [Tar programs accepted the archive of a killed gateway (row 22)](bugs/gateway/killed-gateway-cuts-between-members.md)
@@ -439,6 +456,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A redirect hid the reason for a refusal](bugs/gateway/redirect-hides-refusal.md)
 - [A resumed gateway refused a cached credential](bugs/gateway/resumed-gateway-refuses-cached-key.md)
 - [SIGTERM did not end a node during a large download](bugs/gateway/sigterm-waits-for-download.md)
+- [A slow leader or a short stall made a gateway refuse unrelated requests](bugs/gateway/slow-leader-fills-the-limit.md)
 - [With a small cache, a batch of deletes outlasted its timeout](bugs/gateway/small-cache-rereads-filters.md)
 - [The status page dropped the selection, and long names covered its figures](bugs/gateway/status-page-drops-the-selection.md)
 - [A gateway cut steady downloads as stalled](bugs/gateway/steady-downloads-evicted.md)
@@ -463,6 +481,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [If-Match on a write ignores the part count (E12)](bugs/large-objects/if-match-ignores-part-count.md)
 - [A long UploadPart that replaces a part was refused](bugs/large-objects/long-replaced-part-refused.md)
 - [An object is committed without some of its pieces, and no tool notices (D13)](bugs/large-objects/object-with-missing-pieces.md)
+- [The pieces of an overwritten large object stayed for two minutes](bugs/large-objects/old-pieces-wait-for-checkpoint-credit.md)
 - [A recovery left an overwritten large object with neither content (row 7)](bugs/large-objects/overwrite-frees-checkpointed-pieces.md)
 - [CreateMultipartUpload gets 503, but has created the upload (A18)](bugs/large-objects/refused-create-leaves-upload.md)
 - [A repeated completion ignored its checksum and size](bugs/large-objects/repeated-completion-ignores-checksum.md)
@@ -476,6 +495,11 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A tile that was written by multipart upload was sealed twice](bugs/large-objects/small-multipart-upload-sealed-twice.md)
 - [A writer changed a large object's bytes under an unchanged ETag](bugs/large-objects/writer-alters-committed-pieces.md)
 - [`write` alone could not complete a small multipart upload through the Go client](bugs/large-objects/writer-cannot-complete-small-upload.md)
+
+### overload
+
+- [Overload made leaders stage copies and hold elections](bugs/overload/copies-and-elections.md)
+- [A slow cluster multiplied its own reads](bugs/overload/decodes-multiply-overload.md)
 
 ### purge
 
@@ -568,6 +592,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The search after a recovery missed, or freed, the stripes that a later split shares](bugs/recovery/adoption-misses-stripes-of-a-later-split.md)
 - [The search after a recovery skipped a stripe of which the log had only the first moves](bugs/recovery/adoption-skips-partly-committed-stripe.md)
 - [A recovery from a stale survivor lost compacted tiles with partial keys](bugs/recovery/adoption-with-partial-keys.md)
+- [A shard with large records never got a checkpoint](bugs/recovery/budget-starves-checkpoints.md)
 - [Two replaced SSDs got only some staged tiles back](bugs/recovery/full-journals-restore-whole-payloads.md)
 - [A map above one log entry blocked recovery](bugs/recovery/large-map-blocks-recovery.md)
 - [What a recovery left behind](bugs/recovery/lost-uploads-and-audit-gap.md)
@@ -603,8 +628,10 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The first `recover --yes` after the loss of every SSD failed on hard disks](bugs/recovery/recovery-times-out-on-hard-disks.md)
 - [A restore lost staged tiles that an outdated member still had](bugs/recovery/restore-drops-surviving-payloads.md)
 - [A restore of unreadable tiles undoes their newer attributes](bugs/recovery/restore-reverts-attributes.md)
+- [A lost piece of a retained object kept its neighbours without redundancy](bugs/recovery/retained-piece-blocks-salvage.md)
 - [The salvage of a broken stripe never finished on a full cluster](bugs/recovery/salvage-needs-capacity.md)
 - [A recovery from a stopped survivor lost the tiles that were compacted after it stopped](bugs/recovery/stale-survivor-loses-compacted-tiles.md)
+- [Listings fail after a recovery has undone the delete of an indexed slide (open)](bugs/recovery/undone-delete-fails-listings.md)
 - [The health stays `unavailable` after a recovery has undone deletes](bugs/recovery/undone-deletes-keep-health-unavailable.md)
 - [The chunks of a shard that a recovery had undone were never freed](bugs/recovery/undone-shard-leaks-chunks.md)
 - [A recovery that undid a split freed the stripes into which the child had compacted](bugs/recovery/undone-split-frees-compacted-tiles.md)
@@ -615,8 +642,11 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 ### restore
 
+- [An abandoned restore undid the next one, or made it report lost tiles](bugs/restore/abandoned-restore-undoes-the-next.md)
 - [A restore completed damaged slides, and left whole ones incomplete](bugs/restore/completion-inferred-from-times.md)
 - [A restore replaced a readable object by a destroyed one](bugs/restore/destroyed-content-restored.md)
+- [One fast monotonic clock misdated changes, and a restore brought a deleted tile back](bugs/restore/fast-clock-misdates-changes.md)
+- [A legal hold did not keep tiles that were deleted before it](bugs/restore/hold-loses-earlier-deletes.md)
 - [A restore completed an image without its descriptor or its pixels, and hid purged keys](bugs/restore/image-completed-without-a-part.md)
 - [`restore --list` offered times at which a restore deleted the slide](bugs/restore/listed-times-precede-the-slide.md)
 - [`live_bytes` was negative after the period was set to 0](bugs/restore/negative-live-bytes.md)
