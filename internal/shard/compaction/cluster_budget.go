@@ -65,6 +65,8 @@ type Allowance struct {
 	// waste. It applies only if IsSealLimited, so that a new cluster needs no credit to start.
 	UncommittedBytes int64
 	IsSealLimited    bool
+	// IsAfterFailure means that the limit is due to recently abandoned stripes.
+	IsAfterFailure bool
 }
 
 // Adjust returns the allowance with adjust applied to all limits.
@@ -118,7 +120,7 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 		b.start(traffic, measureSegments)
 	}
 	if !b.isStarted {
-		return Allowance{IsLoadStopped: now-b.loadSeenAt >= stopTime, IsSealLimited: traffic.AbandonedBytes > 0}, false
+		return Allowance{IsLoadStopped: now-b.loadSeenAt >= stopTime, IsSealLimited: traffic.AbandonedBytes > 0, IsAfterFailure: traffic.AbandonedBytes > 0}, false
 	}
 	// An abandoned chunk earns nothing. Its cause is unknown, so that of a compaction is charged twice.
 	abandonedBytes := traffic.AbandonedBytes - b.recorded.AbandonedBytes
@@ -157,6 +159,7 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 	// After a failure, the margin is for further ones, which are counted only some seconds later.
 	if limit := b.getLimit(budgetPercent); b.recentAbandonedBytes > traffic.StoredBytes/toleratedDivisor || b.recentAbandonedBytes > 0 && limit < 0 {
 		allowance.OverdueBytes, allowance.UncommittedBytes, allowance.IsSealLimited = limit, limit, true
+		allowance.IsAfterFailure = true
 	}
 	return allowance, isChanged || spentBytes > 0
 }

@@ -279,6 +279,8 @@ func (r *checkpointRun) writeRun(startTime int64) (*checkpoint.Manifest, error) 
 
 // addRecords adds all records to a base, and otherwise the totals and those of keys.
 func (r *checkpointRun) addRecords(snapshot state.Snapshot, keys []string, writer *checkpoint.Writer) error {
+	hasLevel4 := r.term.Maps.GetMap().HasLevel(clustermap.Level4)
+	snapshot.OmitsCatalog, writer.OmitsHashes = hasLevel4, hasLevel4
 	if r.isBase {
 		return snapshot.ExportAll(writer.Add)
 	}

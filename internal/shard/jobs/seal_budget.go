@@ -26,8 +26,16 @@ func (b *Budget) reserveSeal(size int64) (release func(), err error) {
 // getJobLimit returns the number of stripes that a shard may seal at a time. The write budget does
 // not limit a shard whose staging fills up, because that would refuse puts.
 func (s *Sealer) getJobLimit() int {
-	if s.hasBacklog() || s.node.Budget.getAvailable().AdmitsSeals(maxSealJobs*int64(s.stripeCapacity)) {
+	allowance, totals := s.node.Budget.getAvailable(), s.state.GetTotals()
+	if s.hasBacklog() || allowance.AdmitsSeals(maxSealJobs*int64(s.stripeCapacity)) ||
+		!allowance.IsAfterFailure && areSealsBehind(totals.StagedBytes, totals.StagedCount, max(s.threshold, s.stripeCapacity)) {
 		return maxSealJobs
 	}
 	return 1
+}
+
+// areSealsBehind reports whether sequential seals have fallen behind the puts of tiny tiles. Their keys alone can
+// spend most of the write budget, so that its limit would last as long as the load.
+func areSealsBehind(stagedBytes, stagedCount, windowBytes int) bool {
+	return stagedCount >= sealTileCount && stagedBytes >= 2*maxSealJobs*windowBytes
 }

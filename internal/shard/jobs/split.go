@@ -131,6 +131,9 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 		if s.adoption.isPending(clusterMap) {
 			return // A child does not search the orphans of its parent.
 		}
+		if clusterMap.HasLevel(clustermap.Level4) && !clusterMap.IsRecoveryReported(s.term.ID, s.term.Number) {
+			return // A child would serve listings from a catalog that the recovery has yet to rebuild.
+		}
 		s.copy = s.newSplitCopy(s.listChildren(clusterMap))
 		work = s.copy.run
 	case len(s.listChildren(clusterMap)) > 0:

@@ -22,6 +22,9 @@ var errHasDeadRecord = errors.New("the checkpoint has a dead record of the purge
 type Snapshot struct {
 	id    clustermap.ShardID
 	store kv.Snapshot
+	// OmitsCatalog excludes the catalog records of clients' buckets from exports. A recovery adds them again from the
+	// tiles of all shards, and refuses their listings until then.
+	OmitsCatalog bool
 }
 
 // RecordVisitor takes a record as a checkpoint has it. See tileindex.StoredRecord.
@@ -42,12 +45,30 @@ func (s Snapshot) ExportAll(visit RecordVisitor) error {
 	if err != nil {
 		return err
 	}
-	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
-		if key := iterator.Key()[kindOffset:]; IsCheckpointed(key) {
+	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; {
+		key := iterator.Key()[kindOffset:]
+		if end := s.getOmittedEnd(key); end != "" {
+			isValid = iterator.SeekGE(append(codec.GetRecordKey(s.id, key[0]), end...))
+			continue
+		}
+		if IsCheckpointed(key) {
 			err = visit(key, iterator.Value())
 		}
+		isValid = iterator.Next()
 	}
 	return errors.Join(err, iterator.Close())
+}
+
+// getOmittedEnd returns the end of the bucket's catalog if OmitsCatalog excludes the record of key, and otherwise "".
+func (s Snapshot) getOmittedEnd(key []byte) tile.RoutingKey {
+	if !s.OmitsCatalog {
+		return ""
+	}
+	bucket, isCatalog := tileindex.StoredRecord{Key: key}.GetCatalogBucket()
+	if !isCatalog || tile.IsInternalBucket(bucket) {
+		return ""
+	}
+	return tile.GetPrefixEnd(tile.NewCatalogKey(bucket, ""))
 }
 
 // ExportChanged visits the totals and the records of keys, in key order.
@@ -60,7 +81,9 @@ func (s Snapshot) ExportChanged(keys []string, visit RecordVisitor) error {
 	slices.Sort(keys)
 	var buffer []byte
 	for _, key := range slices.Compact(keys) {
-		buffer = append(buffer[:0], key...)
+		if buffer = append(buffer[:0], key...); s.getOmittedEnd(buffer) != "" {
+			continue
+		}
 		if err = visit(buffer, finder.findValue(buffer)); err != nil {
 			break
 		}

@@ -20,6 +20,15 @@ func (s StoredRecord) IsEntry() bool {
 	return s.Key[0] == codec.IndexRecordKind || s.Key[0] == codec.VersionRecordKind
 }
 
+// GetCatalogBucket returns the bucket of a catalog record, and false for any other record.
+func (s StoredRecord) GetCatalogBucket() (bucket string, isCatalog bool) {
+	if s.Key[0] != codec.IndexRecordKind || !tile.RoutingKey(s.Key[1:]).IsCatalog() {
+		return "", false
+	}
+	bucket, _ = tile.RoutingKey(s.Key[1:]).Split()
+	return bucket, true
+}
+
 // Decode requires IsEntry.
 func (s StoredRecord) Decode() (Record, error) {
 	decoded := Record{Key: tile.RoutingKey(s.Key[1:])}

@@ -12,5 +12,6 @@
 //	stream:           the encrypted cluster map or nothing (length-prefixed), records in key order
 //	record:           key length shared with the previous key, the rest of the key (length-prefixed),
 //	                  value length plus 1 or 0 for a tombstone, value
+//	key of a tile:    at feature level 4, a zero byte may replace its kind and its hash
 //	encrypted map:    version (1), nonce (12), AES-256-GCM of the Zstandard frame of the map's JSON
 package checkpoint

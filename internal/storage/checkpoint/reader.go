@@ -113,7 +113,7 @@ func (r *Run) readStream(readPart PartReader, read func(encryptedMap []byte, rec
 // VisitRecords calls visit for the records of runs, oldest run first. value is nil for a tombstone. Both
 // slices are valid only during the call.
 func VisitRecords(runs []Run, readPart PartReader, visit func(key, value []byte) error) error {
-	key, buffer := []byte{}, []byte{}
+	key, hashedKey, buffer := []byte{}, []byte{}, []byte{}
 	for _, run := range runs {
 		err := run.readStream(readPart, func(_ []byte, stream *streamReader) (err error) {
 			for count := int64(0); count < run.RecordCount && err == nil && stream.err == nil; count++ {
@@ -125,7 +125,10 @@ func VisitRecords(runs []Run, readPart PartReader, visit func(key, value []byte)
 					value = buffer
 				}
 				if stream.err == nil {
-					err = visit(key, value)
+					hashedKey, stream.err = appendHashedKey(hashedKey[:0], key)
+				}
+				if stream.err == nil {
+					err = visit(hashedKey, value)
 				}
 			}
 			return err

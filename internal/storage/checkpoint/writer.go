@@ -53,6 +53,10 @@ func ChooseGeometry(widest segment.Geometry, maxChunkSize, partSize int) (best s
 
 // Writer encodes one run. After an error, all its methods return that error.
 type Writer struct {
+	// OmitsHashes stores the keys of tiles without their hashes. It needs feature level 4.
+	OmitsHashes bool
+
+	unhashedKey []byte
 	encoder     *zstd.Encoder
 	parts       partCutter
 	previousKey []byte
@@ -100,6 +104,10 @@ func NewWriter(first PartID, pieceSize int, encryptedMap []byte, store func(id P
 
 // Add appends a record, or a tombstone if value is nil. Keys must ascend.
 func (w *Writer) Add(key, value []byte) error {
+	if w.OmitsHashes {
+		w.unhashedKey = appendUnhashedKey(w.unhashedKey[:0], key)
+		key = w.unhashedKey
+	}
 	w.record = wire.AppendKey(w.record, w.previousKey, key)
 	if value == nil {
 		w.record = append(w.record, 0)

@@ -3,6 +3,7 @@ package simtest
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
 	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -150,9 +152,41 @@ func TestLeaderChangesDoNotProlongTheWaitOfATrickleOfDeletes(t *testing.T) {
 	})
 }
 
-func TestCheckpointsOfADirectoryForEachTileStayWithinTheAmplificationLimit(t *testing.T) {
-	expectExcessAmplification(t, simcluster.Options{}, nil, func(r *trial) {
-		putTilesNamed(r.Cluster, r.observer.client, 8000, 400, func(index int) string { return "study/" + getRandomName(index, 32) + "/data" })
+// checkDirectoryForEachTile lets each tile outlive the bound on the lag, so the runs have both its record and its tombstone.
+func checkDirectoryForEachTile(t *testing.T, tileSize int) {
+	var liveKeys []string
+	replaceTiles := func(r *trial) {
+		expiredKeys := liveKeys
+		liveKeys = nil
+		for range 32 {
+			tiles := make([]client.Tile, 250)
+			for index := range tiles {
+				tiles[index] = r.newTile("study/"+getRandomName(r.random.Int(), 32)+"/data", tileSize)
+				liveKeys = append(liveKeys, tiles[index].Key)
+			}
+			for _, result := range r.observer.client.PutBatch(background, simcluster.Bucket, tiles) {
+				r.Require(result.Err)
+			}
+		}
+		for batch := range slices.Chunk(expiredKeys, 250) {
+			r.deleteKeyBatch(batch)
+		}
 		r.Sleep(checkpoint.MaxDelay + checkpointTime)
+	}
+	options := simcluster.Options{Settings: clustermap.Settings{ReclaimTime: 24 * time.Hour, ChunkSize: 256 << 10}}
+	checkAmplification(t, options, replaceTiles, func(r *trial) {
+		for range 3 {
+			replaceTiles(r)
+		}
 	})
+}
+
+func TestCheckpointsOfADirectoryForEachTileStayWithinTheAmplificationLimit(t *testing.T) {
+	t.Parallel()
+	checkDirectoryForEachTile(t, 600)
+}
+
+func TestCheckpointsOfADirectoryForEachTinyTileStayWithinTheAmplificationLimit(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `amplification is [\d.]+x, expected at most 2.0x`, func(t *testing.T) { checkDirectoryForEachTile(t, 300) })
 }

@@ -92,6 +92,29 @@ func TestListingOmitsNoSlideAfterAnInterruptedRecovery(t *testing.T) {
 	})
 }
 
+// A child would serve listings from the part of the catalog that its parent has not rebuilt.
+func TestRestoredShardSplitsOnlyAfterItsCatalogIsRebuilt(t *testing.T) {
+	isRejecting := false
+	options := simcluster.Options{NodeCount: 12, ShardCount: 1, Configure: func(config *node.Config) {
+		config.SplitTileCount, config.Transport = 2000, methodRejector{config.Transport, rpc.MethodReconcile, &isRejecting}
+	}}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		loseSSDs(s.chooseMembers(1, 5))
+		isRejecting = true
+		s.requireRefusal("reconcile shard")
+		isRejecting = false
+		s.putTiles(s.newTiles("extra", 2000))
+		s.Sleep(30 * time.Second)
+		if shardCount := len(s.findNewestMap().Shards); shardCount != 1 {
+			s.Fatalf("the map has %d shards before the recovery has ended, expected 1", shardCount)
+		}
+		s.requireRecovery(true, "Recovered groups")
+		s.WaitForStatus("a split", time.Minute, func(*status.Status) bool { return len(s.findNewestMap().Shards) > 1 })
+		s.requireListing()
+	})
+}
+
 // The shard keeps its unreferenced chunks, which may have any tile.
 func TestPurgeConfirmsNothingAfterAnInterruptedRecovery(t *testing.T) {
 	runInterruptedReconciliation(t, func(s *recoveryScenario, _ string) {

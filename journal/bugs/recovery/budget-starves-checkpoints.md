@@ -28,13 +28,9 @@ Simulation, 3+2, whole slides expire after 300 s, three turnovers, T = 24 h. Eac
 
 These runs end before a base is overdue. That adds a 15th to the checkpoints' cost (computed). Until then the chain keeps its garbage: 90 MB beside 48 MB of live tiles with 2,000 bytes.
 
-## Open: a directory for each tile
+## A directory for each tile
 
-A tester, a model, measured `bench turnover --layout uuid` at 3+2 on real processes: 1,000-byte tiles went from 1.84x to 2.08x, and 600-byte tiles from 1.82x, without any checkpoint, to 2.19x.
-The proof above does not cover that. The runs have about 165 bytes for each tile, presumably with catalog and slide records that a recovery could derive. Leaving them out was not tried, for lack of time.
-With 2 KB tiles in the layout `single-frame`, seals fell behind, and the SSDs wrote 10.5x instead of 6.0x. By reading, the forced runs spend the nodes' estimate of the cluster's budget, which limits a shard to one seal at a time.
-Dropping the rule of 16 MiB might pass that script, whose tiles live for under a minute, but would save nothing for tiles that outlive 2 minutes.
-The deadline stays, because a shard without a checkpoint is worse. `TestCheckpointsOfADirectoryForEachTileStayWithinTheAmplificationLimit` is expected to fail.
+The deadline took tiny tiles with a directory each above 2.0x. [That has its own entry](../space/directory-per-tile-checkpoints.md).
 
 ## What failed on the way
 
