@@ -71,8 +71,8 @@ func (o *Orderer) checkModificationLimit(write *Write) error {
 	return err
 }
 
-// resolveLateWrite answers a write of one key that has had a final refusal with ErrDelayed. A late
-// write of a contended key waits for the next change that lets it be ordered where it has no effect.
+// resolveLateWrite answers a write of one key that has had a final refusal with ErrDelayed, for its deadline or for
+// its signature. It waits for the next change of a contended key that lets it be ordered where it has no effect.
 func (o *Orderer) resolveLateWrite(write *Write) (state.WriteResult, error) {
 	refused := write.WritePrecondition
 	watch, stop := sequencer.WatchOverwrites(&write.Mutations[0], refused, o.term.Sequencer)
@@ -86,7 +86,7 @@ func (o *Orderer) resolveLateWrite(write *Write) (state.WriteResult, error) {
 		if o.running.HasOverwrite(refused.Keys[0], o.term.Now()) {
 			deadline = max(deadline, min(o.term.Now()+supersedeIdleTime, refused.GetStartedAt()+router.DefaultTimeout))
 		}
-		if !refused.Timing.IsLate || o.term.Now() >= deadline {
+		if o.term.Now() >= deadline {
 			return state.WriteResult{}, sequencer.ErrDelayed
 		}
 		if err := o.term.Sleep(supersedePollInterval); err != nil {

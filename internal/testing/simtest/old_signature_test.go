@@ -1,6 +1,8 @@
 package simtest
 
 import (
+	"bytes"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"testing"
@@ -157,6 +159,50 @@ func TestOldSignatureDoesNotUndoDeleteBySlowClock(t *testing.T) {
 		r.Sleep(20 * time.Second)
 		r.requireRefusedPut(gateway, release(), "slide/0")
 	})
+}
+
+// The request is signed late in a second and reaches its gateway in the next one, so its signature is old although it is not late.
+func TestOldSignatureOfAContendedKeyIsResolvedByLaterChanges(t *testing.T) {
+	const key, transitTime, changeDelay, maxDuration = "slide/0", 370 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond
+	for _, kind := range []string{"put", "conditional delete"} {
+		t.Run(kind, func(t *testing.T) {
+			runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+				gateway, first, next := r.Dial(r.Main, "gateway:1"), r.newTile(key, 100), r.newTile(key, 100)
+				r.Sleep(3*time.Second - time.Duration(r.Main.WallTime().Nanosecond()))
+				signedAt := r.Main.WallTime().Truncate(time.Second)
+				r.Sleep(800 * time.Millisecond)
+				r.Require(r.observer.putTiles(background, first))
+				r.Sleep(transitTime)
+				remote, startedAt := r.newSignedCaller(r.Main.WallTime().Sub(signedAt)), r.World.Now()
+				remote.timing.SignedAt = signedAt.Unix()
+				sched.RunParallel(r.Main, 2, func(index int) {
+					if index == 0 {
+						r.Sleep(changeDelay)
+						// Only the second put has a fence from after the request's arrival, which it needs to supersede a put.
+						r.putKeys(key)
+						r.Require(r.observer.putTiles(background, next))
+						return
+					}
+					ctx := router.WithCaller(background, remote)
+					if kind == "put" {
+						r.Require(r.observer.putTiles(ctx, r.newTile(key, 100)))
+						return
+					}
+					digest := md5.Sum(first.Data)
+					if err := gateway.DeleteIf(ctx, simcluster.Bucket, key, client.Condition{IfMD5: &digest}); !errors.Is(err, client.ErrConditionFailed) {
+						r.Require(err)
+					}
+				})
+				if elapsed := r.World.Now() - startedAt; elapsed > maxDuration {
+					r.Fatalf("the %s took %v, expected at most %v", kind, elapsed, maxDuration)
+				}
+				content, _, err := gateway.Get(background, simcluster.Bucket, key)
+				if r.Require(err); !bytes.Equal(content, next.Data) {
+					r.Fatalf("the %s has replaced the last put of %q", kind, key)
+				}
+			})
+		})
+	}
 }
 
 // Pipelined requests wait unread behind each other, so their signatures age.
