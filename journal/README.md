@@ -148,6 +148,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Independent check of upload, the feed, undelete, retention, the second site and the new write path](measurements/independent-check-features.md)
 - [Final independent check of version 3](measurements/independent-check-final.md)
 - [Independent check of the fixes for feature level 3](measurements/independent-check-level-3.md)
+- [Independent check of the changes for speed, dd6750b1 to 5827acc0](measurements/independent-check-speed.md)
 - [Independent check](measurements/independent-check.md)
 - [Key layouts that the store was not tuned for](measurements/key-layouts.md)
 - [The measurements of version 1](measurements/measurements-version-1.md)
@@ -157,6 +158,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [What separate machines showed](measurements/separate-machines.md)
 - [The shared cases at level 3](measurements/shared-cases-level-3.md)
 - [Both tables of targets, on version 3](measurements/targets.md)
+- [Where the time goes: 5b924a30 on 600 machines](measurements/where-the-time-goes-level-4.md)
 - [Where the time goes: 35b706de on 600 machines](measurements/where-the-time-goes.md)
 - [The whole peak on one machine](measurements/whole-peak.md)
 
@@ -295,7 +297,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The handoff of a split could exceed the largest log command](bugs/cluster/handoff-exceeds-command-size.md)
 - [`health` ignored the credential leases](bugs/cluster/health-ignores-leases.md)
 - [`health` was `unavailable` if only `status` missed a leader (row 28)](bugs/cluster/health-unavailable-without-a-report.md)
-- [A few nodes reached 2.2 GB at their start](bugs/cluster/heap-never-collected.md)
+- [A few nodes reach 2.2 GB after their start](bugs/cluster/heap-never-collected.md)
 - [A client's call to a hung handler never timed out on a busy connection](bugs/cluster/hung-call-on-busy-connection.md)
 - [A shard that became idle cut its slides into parts that shared a stripe](bugs/cluster/idle-shard-cuts-slides.md)
 - [`init --no-wait` forgot the settings of the cluster](bugs/cluster/init-forgets-its-flags.md)
