@@ -423,7 +423,9 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The subtests of `TestFollow` saturated their control group](bugs/flaky-tests/followers-saturate-the-control-group.md)
 - [`TestImportBucket/reads` timed out on its own mock source](bugs/flaky-tests/import-failed-reads.md)
 - [An abandoned put of the fault harness replaced a later one](bugs/flaky-tests/inherited-socket-hides-a-close.md)
+- [A write with an old signature was refused although its key kept changing](bugs/flaky-tests/old-signature-of-a-contended-key.md)
 - [The run of a planted bug met a seed that the unpatched code fails](bugs/flaky-tests/planted-bug-meets-a-failing-seed.md)
+- [A refused body outlasted the gateway's linger time](bugs/flaky-tests/refused-body-outlasts-linger.md)
 - [`TestSlowReadersYieldTheirMemory` failed now and then](bugs/flaky-tests/slow-reader-test.md)
 - [Two new tests with wall-clock limits failed now and then](bugs/flaky-tests/time-to-error-test.md)
 
@@ -668,6 +670,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`check-stop` and `node drain` counted full nodes as destinations of a seal](bugs/space/check-stop-counts-full-nodes.md)
 - [Compaction and purges put long-sealed tiles back on the SSDs](bugs/space/compaction-restages-sealed-tiles.md)
 - [A compaction staged sealed tiles with long keys, and a recovery lost them](bugs/space/compaction-stages-tiles-with-long-keys.md)
+- [Checkpoints of tiny tiles with a directory each exceeded 2.0x](bugs/space/directory-per-tile-checkpoints.md)
 - [A drain stopped compaction for a turnover](bugs/space/drain-stops-reclaim.md)
 - [An early seal wrote only its first stripe](bugs/space/early-seal-writes-one-stripe.md)
 - [A large object was sealed whole before its condition failed](bugs/space/failed-condition-seals-object.md)

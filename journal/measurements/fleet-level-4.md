@@ -9,7 +9,7 @@
 4. **270 machines, once 50 serve the peak.** Does that hold with hosts that withhold more, and with rarely used connections, so that a full-size run is worth its cost?
 5. **600 machines.** 270 served the whole peak through the loss, and 50 did in three of the last four runs. Do 600? What are L5 and L10 there, what does an expiry wave cost, and what happens at 1.5 times the peak?
 
-The runs cost about 900 core-hours, of which [the full size](where-the-time-goes-level-4.md) took 575. No answer of any run was wrong.
+The runs cost about 930 core-hours, of which [the full size](where-the-time-goes-level-4.md) took 575. No answer of any run was wrong.
 
 ## Runs
 
@@ -34,7 +34,9 @@ These alternated with 35b706de on 50 machines, all with one generator. Each grou
 | da1cf420 | 0 | 187; 298 | 2.9 | 580; 3,810 |
 | 35b706de | 8.0% | 4,624; 5,755 | 18 | 1,480; 6,870 |
 | da1cf420 | 0 | 168; 584 | 2.7 | 610; 3,870 |
-SECOND_GROUP
+| 35b706de | 6.0% | 2,494; 4,841 | 31 | 1,470; 6,340 |
+| 5b924a30 | 0 | 150; 318 | 1.9 | 650; 3,830 |
+| 35b706de | 2.9% | 2,130; 4,428 | 8.5 | 1,460; 6,140 |
 
 ## What each step showed
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,11 @@ import (
 )
 
 const (
+	// A closing connection discards a refused body for lingerTimeout. It repeats that up to
+	// maxLingerCount times while each period brings minLingerBytes.
 	lingerTimeout    = 2 * time.Second
+	maxLingerCount   = 8
+	minLingerBytes   = 256 << 10
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
@@ -111,9 +116,20 @@ func (c *connection) Close() error {
 	c.noteClose()
 	if c.hasUnreadBody.Load() && c.SetDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
-		_, _ = io.Copy(io.Discard, c.Conn)
+		discardWhileFlowing(c.Conn)
 	}
 	return c.Conn.Close()
+}
+
+func discardWhileFlowing(conn net.Conn) {
+	for range maxLingerCount {
+		if conn.SetReadDeadline(time.Now().Add(lingerTimeout)) != nil {
+			return
+		}
+		if size, err := io.Copy(io.Discard, conn); size < minLingerBytes || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+	}
 }
 
 // Read ends a connection that has sent nothing without an error response. A pooled connection would
