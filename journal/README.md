@@ -414,6 +414,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 ### flaky-tests
 
+- [Eleven tests timed out together on one disk](bugs/flaky-tests/clusters-share-one-disk.md)
 - [A test of the compaction scheduler could wait for ever](bugs/flaky-tests/compaction-scheduler-test.md)
 - [Concurrent steps of CI starved the clusters of the package tests](bugs/flaky-tests/concurrent-ci-steps-starve-clusters.md)
 - [TestDisksAreChangedUnderLoad failed now and then](bugs/flaky-tests/disk-change-test.md)

@@ -262,3 +262,25 @@ Testers (models) attacked the fixes once. The fixes of their finds were not atta
 - A cold start from stale maps may reuse an epoch of the verified time. At level 2, a clock step during a shutdown still expires tiles.
 - `haproxy-affinity.cfg` reuses connections, which hides a lost response of a client without IDs.
 - On five nodes, failed disks give "cluster is full" in a nearly empty cluster.
+
+## After the changes for speed
+
+One tester (a model) [checked histories](../measurements/independent-check-speed.md) up to 5827acc0, and another attacked the fixes of holds, checkpoints and partitions.
+Nobody attacked what came later: checkpoints without the catalog (a stored form of level 4), the seal limit under a backlog, the wait of a write with an old signature, and the longer linger.
+
+**Weaker or unreviewed tests:**
+
+- `TestBurstsOfAllSSDsPileUpNoLeaderships` is exactly at its limit of 12. `TestBurstsOfATenthOfTheNodesCauseBoundedWork` went from 30 to 43 probes a second.
+- Seed 2 of `TestStallsDoNotMultiplyAttempts` exceeds its limits, and CI runs seed 1. `TestTwoUnreachableNodesAreInvisible/clients_only_5` once took 1.327 s against 1.3 s. The limits of `slow_cluster_test.go` depend on the schedule.
+- The offline-disk recovery test avoids disks with checkpoint chunks. `verifyRecovered` counts sealed bytes, not segments. `startSeal` stages more. The test of a directory for each tile uses 600 bytes, not 400.
+- `TestSlowNodesAreReadIfAStripeHasTooManyToAvoid` has 400 nodes, since two demoted nodes of 22 are now read directly.
+- Shared connections and grouped responses do not run in the simulation, which has no TCP.
+
+**Leads:**
+
+- A leader of version 3 still refuses a write with an old signature at once, so `test/upgrade` can fail on a starved machine.
+- A gateway's timeout does not cancel the leader's chunk reads. A silent leader's connection is reset after 700 ms, and its payloads are sent again.
+- 13% of an ingest's requests are sent twice, after a stale fence. At the start of 600 nodes, 2,780 snapshots were installed.
+- All heartbeats reach one node, and each `status` commits all counters. No test fails for a handler without a memory limit.
+- A scoped restore's `Next` may reveal a foreign key after 32,768 visits. One purge may slow the deletes of all slides in a partition's round.
+- Not tried: growth past 48 nodes with faults while the control group moves, two really slow nodes among 10 to 24, and wrong clocks with paced rounds.

@@ -60,3 +60,12 @@ These alternated with 35b706de on 50 machines, all with one generator. Each grou
 | T2, GET a second | 5,639; 4,820; 5,012 | 5,562; 5,123; 5,311 |
 | C1, µs | 711; 755; 770 | 732; 755; 763 |
 | Its put p50, ms | 6.1; 6.1; 6.2 | 6.6; 6.6; 6.7 |
+
+`bench_run`, 981544ce against 35b706de, alternately, `targets.sh l1`. **L1 is somewhat worse:** it held in one run of three, against two. The cause was not traced. No request was refused.
+
+| | 35b706de | 981544ce |
+|---|---|---|
+| Put p99 in the worst 5 s, ms | 18.3; 17.5; 15.2 | 18.9; 22.1; 17.7 |
+| The same for deletes | 18.4; 22.1; 17.5 | 23.2; 21.1; 19.8 |
+| Put p50, ms | 6.1; 6.1; 5.8 | 6.7; 6.7; 6.4 |
+| Full redundancy after the loss, s | 18; 22; 18 | 23; 32; 24 |
