@@ -278,6 +278,7 @@ Nobody attacked what came later: checkpoints without the catalog (a stored form 
 
 **Leads:**
 
+- During [a stall of CI's disk](flaky-tests/clusters-share-one-disk.md), neither of a backup's two partitions advanced for almost three minutes, and neither had an error. Six repeats without the stall passed. Their new waits for each other are not ruled out.
 - A leader of version 3 still refuses a write with an old signature at once, so `test/upgrade` can fail on a starved machine.
 - A gateway's timeout does not cancel the leader's chunk reads. A silent leader's connection is reset after 700 ms, and its payloads are sent again.
 - 13% of an ingest's requests are sent twice, after a stale fence. At the start of 600 nodes, 2,780 snapshots were installed.
