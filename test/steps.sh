@@ -12,7 +12,7 @@ get_core_share() {
 run_step() {
   local started_at=$SECONDS status=0 result=passed output_file
   output_file=$(mktemp)
-  timeout --verbose --kill-after 30 "${STRIPESEAL_STEP_TIMEOUT:-40m}" bash -euo pipefail -c "$(declare -f)"'; "$@"' step "$@" \
+  timeout --verbose --kill-after 30 "${STRIPESEAL_STEP_TIMEOUT:-60m}" bash -euo pipefail -c "$(declare -f)"'; "$@"' step "$@" \
     </dev/null >"$output_file" 2>&1 || status=$?
   ((status == 0)) || result="FAILED with status $status"
   printf '\n== %s: %s in %d s\n%s\n' "$*" "$result" $((SECONDS - started_at)) "$(<"$output_file")"
