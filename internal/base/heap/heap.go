@@ -32,5 +32,6 @@ func updatePercent(headroom uint64) {
 	}
 	debug.SetGCPercent(baseGCPercent + int(100*headroom/max(liveSize, minLiveHeap)))
 	// The next collection frees the object. It has a pointer, so that it shares its memory with no other.
-	runtime.AddCleanup(new(*byte), updatePercent, headroom)
+	// runtime.AddCleanup would queue the call on one processor, where it stays if GOMAXPROCS is lowered during the sweep.
+	runtime.SetFinalizer(new(*byte), func(**byte) { updatePercent(headroom) })
 }

@@ -77,3 +77,44 @@ func TestHeapGoalFollowsTheLiveHeap(t *testing.T) {
 		runtime.KeepAlive(live)
 	}
 }
+
+// A node lowers GOMAXPROCS under a light load, at any point of a collection.
+func TestPercentIsUpdatedAfterAReductionOfGOMAXPROCS(t *testing.T) {
+	if runInChild(t) {
+		return
+	}
+	const trialCount, stalePercent = 40, 12345
+	KeepHeadroom(headroom)
+	percent := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	garbage := make([][]byte, 50_000)
+	for trial := range trialCount {
+		runtime.GOMAXPROCS(8)
+		for index := range garbage {
+			garbage[index] = make([]byte, 1+index%1024)
+		}
+		metrics.Read(cycles)
+		cycleCount := cycles[0].Value.Uint64()
+		var collection sync.WaitGroup
+		collection.Go(runtime.GC)
+		// The count rises when the sweep starts.
+		for cycles[0].Value.Uint64() == cycleCount {
+			metrics.Read(cycles)
+		}
+		for start := time.Now(); time.Since(start) < time.Duration(trial)*10*time.Microsecond; {
+			runtime.Gosched()
+		}
+		runtime.GOMAXPROCS(1)
+		collection.Wait()
+		debug.SetGCPercent(stalePercent)
+		for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(time.Millisecond) {
+			runtime.GC()
+			if metrics.Read(percent); percent[0].Value.Uint64() != stalePercent {
+				break
+			}
+			if time.Now().After(deadline) {
+				t.Fatalf("trial %d: collections no longer update the percentage", trial)
+			}
+		}
+	}
+}

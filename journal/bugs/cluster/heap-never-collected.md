@@ -9,5 +9,12 @@ If a collection was marking at that moment, it kept the new sentinel, so the per
 
 **Test.** `TestHeapGoalIsRightAfterAStartDuringACollection`: without the fix the goal is 586 MB for 32 MB of live data.
 
-**Still open.** With that fix, six of 600 nodes again grew to 2.2 GB, and stayed there. So the sentinel's cleanup is missed in another way too, or the cause is elsewhere. No heap profile was kept.
-To try: a timer that also updates the percentage, or a cap on it.
+**The second cause.** With that fix, six of 600 nodes again grew to 2.2 GB with their first load, and stayed there. The lead (a model) found why by reading Go 1.26's runtime.
+The sweep queues a cleanup on the processor (P) that it runs on, and flushes the queues of the present processors at its end. `(*p).destroy` does not flush.
+A node lowers GOMAXPROCS under a light load (`adaptThreadCount`). If that happens between the sentinel's sweep and the end of that sweep, the cleanup waits until the processor returns,
+which a lightly loaded node never causes. The percentage for the small heap of the start then stays, and only the memory limit starts collections.
+
+**Its fix.** The sentinel has a finalizer, whose queue is global. It costs nothing. The product has no other cleanup.
+
+**Its test.** `TestPercentIsUpdatedAfterAReductionOfGOMAXPROCS` failed 6 of 6 runs without the fix, in its first or second trial.
+No heap profile of the six nodes was kept, so that this was their cause is inferred from the symptom.
