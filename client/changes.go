@@ -46,7 +46,7 @@ type Change struct {
 	Time  time.Time `json:"time"`
 	// Ranges has every changed key of the slide. If it is empty, any of them may have changed.
 	Ranges []KeyRange `json:"ranges,omitempty"`
-	// IsPurge means that slides at any depth under Slide were deleted, and that a purge has erased their names.
+	// IsPurge means that slides at any depth under Slide were deleted, and that their names are gone, as after a purge.
 	IsPurge bool `json:"purged,omitempty"`
 }
 

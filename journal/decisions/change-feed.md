@@ -47,11 +47,8 @@ The log can also have a stale `changed` after the listing's `completed`, so `pre
 
 ## Open
 
-- At the whole peak of 180,000 puts a second, `uuid` keys would send 9 MB/s to the first shard and fill the log in two minutes, and `single-frame` 29 MB/s in 37 s. That is computed, not run.
-  Several logs, or ranges that widen under pressure, would fix it.
-- Outboxes have no limit while the first shard lags or is down. Each change adds its prefix-compressed key, so new keys cost less than their index entries, but deletes and overwrites grow it without a bound.
-  A design, not built: above a limit, a leader commits the release of its unpublished changes together with an overflow mark. Its next publication then ends all cursors, as a forced recovery does.
-  That suspends the deletes of every backup, so the limit should be near the log's 1 GiB. It needs a stored size of the outbox, and a checker that admits expired cursors without a recovery.
+- At the whole peak of 180,000 puts a second, `single-frame` keys would send 29 MB/s to the first shard and fill the log in 37 s. That is computed, not run.
+  [Flat keys and outboxes](../bugs/overload/feed-queues-have-no-bound.md) are bounded.
 - Shards publish even if nobody has ever read the feed. `Extent.IsOpen` in the cluster map would let them skip that.
 - A purge reads the whole log, and rewrites its files.
 - Deleting an indexed block of a part without partitions, or purging a key, can report its whole directory.

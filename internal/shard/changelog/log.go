@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"sync/atomic"
@@ -18,6 +19,26 @@ type Extent struct {
 	End   uint64 `cbor:"2,keyasint,omitempty"`
 	// IsOpen means that all shards were found to keep outboxes, so that the log may have readers.
 	IsOpen bool `cbor:"3,keyasint,omitempty"`
+	// Widened needs feature level 4.
+	Widened WidenedPart `cbor:"4,keyasint,omitzero"`
+}
+
+// WidenedPart is the records before the offset End, whose ranges may have been joined. They have at most Size bytes.
+type WidenedPart struct {
+	End  uint64 `cbor:"1,keyasint,omitempty"`
+	Size uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// GetWidenedPart returns Widened without the records before Start.
+func (e Extent) GetWidenedPart() WidenedPart {
+	end := max(e.Widened.End, e.Start)
+	return WidenedPart{End: end, Size: min(e.Widened.Size, end-e.Start)}
+}
+
+// GetSize returns an upper bound of the bytes of the records.
+func (e Extent) GetSize() uint64 {
+	widened := e.GetWidenedPart()
+	return widened.Size + e.End - widened.End
 }
 
 // Record is the changes of one publication.
@@ -26,6 +47,15 @@ type Record struct {
 	// AppendedAt is the cluster time, in Unix milliseconds.
 	AppendedAt int64            `cbor:"2,keyasint,omitempty"`
 	Changes    protocol.Changes `cbor:"3,keyasint"`
+}
+
+func (r *Record) encodeValue() []byte {
+	return r.Changes.Append(wire.AppendUvarint([]byte{codec.RecordVersion1}, r.AppendedAt))
+}
+
+// GetStoredSize returns the size of the record's key and value.
+func (r *Record) GetStoredSize() uint64 {
+	return uint64(codec.RecordKeyPrefixLength + 8 + len(r.encodeValue()))
 }
 
 // Publication is a Record that a shard's leader appends. One that arrives after a later one of its shard is dropped.
@@ -50,6 +80,9 @@ type Update struct {
 	// Start is the offset before which the records are removed.
 	Start     uint64 `cbor:"3,keyasint,omitempty"`
 	IsOpening bool   `cbor:"4,keyasint,omitempty"`
+	// These need feature level 4. Each of WidenedRecords replaces the record at its offset.
+	WidenedRecords []Record    `cbor:"5,keyasint,omitempty"`
+	Widened        WidenedPart `cbor:"6,keyasint,omitzero"`
 }
 
 // Log is the published changes of the whole cluster. It is empty in all shards but the first.
@@ -91,9 +124,13 @@ func (l *Log) Apply(batch kv.Batch, update *Update) {
 	if update.Publication != nil {
 		l.appendPublication(batch, update.Publication)
 	}
-	if replacement := update.Replacement; replacement != nil && replacement.Offset >= l.extent.Start {
-		l.writeRecord(batch, replacement.Offset, replacement)
+	if update.Replacement != nil {
+		l.replaceRecord(batch, update.Replacement)
 	}
+	for index := range update.WidenedRecords {
+		l.replaceRecord(batch, &update.WidenedRecords[index])
+	}
+	l.extent.Widened = cmp.Or(update.Widened, l.extent.Widened)
 	if update.Start > l.extent.Start {
 		l.records.deleteRange(batch, l.extent.Start, update.Start)
 		l.extent.Start = update.Start
@@ -112,10 +149,15 @@ func (l *Log) appendPublication(batch kv.Batch, publication *Publication) {
 	l.extent.End += uint64(l.writeRecord(batch, l.extent.End, &publication.Record))
 }
 
+func (l *Log) replaceRecord(batch kv.Batch, record *Record) {
+	if record.Offset >= l.extent.Start {
+		l.writeRecord(batch, record.Offset, record)
+	}
+}
+
 // writeRecord returns the size of the record's key and value.
 func (l *Log) writeRecord(batch kv.Batch, offset uint64, record *Record) int {
-	key := l.records.getKey(offset)
-	value := record.Changes.Append(wire.AppendUvarint([]byte{codec.RecordVersion1}, record.AppendedAt))
+	key, value := l.records.getKey(offset), record.encodeValue()
 	batch.Set(key, value)
 	return len(key) + len(value)
 }

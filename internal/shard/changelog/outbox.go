@@ -46,7 +46,7 @@ func (o *Outbox) Load(appliedIndex uint64) error {
 	})
 }
 
-// BeginApply precedes Add and Release, which change batch.
+// BeginApply precedes Add, Replace and Release, which change batch.
 func (o *Outbox) BeginApply(batch kv.Batch) { o.batch = batch }
 
 // Release removes the changes of the entries through index. That includes those that this apply has yet to add.
@@ -69,9 +69,38 @@ func (o *Outbox) Add(change tileindex.Change) {
 		o.WriteRecord()
 		o.value = append(o.value, codec.RecordVersion1)
 	}
-	o.value = wire.AppendKey(append(o.value, byte(change.Flags)), o.previous.Key, change.Key)
-	o.value = wire.AppendUvarint(wire.AppendUvarint(o.value, len(change.Slide)), change.Time^o.previous.Time)
-	o.previous = change
+	o.value, o.previous = appendChange(o.value, o.previous, change), change
+}
+
+func appendChange(value []byte, previous, change tileindex.Change) []byte {
+	value = wire.AppendKey(append(value, byte(change.Flags)), previous.Key, change.Key)
+	return wire.AppendUvarint(wire.AppendUvarint(value, len(change.Slide)), change.Time^previous.Time)
+}
+
+// CoalescedRecord replaces the records of the applied entries from FirstIndex through LastIndex.
+type CoalescedRecord struct {
+	FirstIndex uint64 `cbor:"1,keyasint"`
+	LastIndex  uint64 `cbor:"2,keyasint"`
+	// Value is empty if no change remains.
+	Value []byte `cbor:"3,keyasint,omitempty"`
+}
+
+// NewCoalescedRecord returns the record with changes.
+func NewCoalescedRecord(firstIndex, lastIndex uint64, changes []tileindex.Change) *CoalescedRecord {
+	record := &CoalescedRecord{FirstIndex: firstIndex, LastIndex: lastIndex}
+	var previous tileindex.Change
+	for _, change := range changes {
+		record.Value, previous = appendChange(record.Value, previous, change), change
+	}
+	return record
+}
+
+// Replace requires that record.LastIndex is not released.
+func (o *Outbox) Replace(record *CoalescedRecord) {
+	o.records.deleteRange(o.batch, record.FirstIndex, record.LastIndex+1)
+	if len(record.Value) > 0 {
+		o.batch.Set(o.records.getKey(record.LastIndex), append([]byte{codec.RecordVersion1}, record.Value...))
+	}
 }
 
 // WriteRecord follows the last Add of an apply.
@@ -89,22 +118,28 @@ func (o *Outbox) FinishApply() { o.lastIndex.Store(o.writtenIndex) }
 // GetLastIndex returns an applied entry after which none has a change. It is 0 if the outbox is empty.
 func (o *Outbox) GetLastIndex() uint64 { return o.lastIndex.Load() }
 
-// VisitChanges visits the changes of the entries from first through last, without their positions. It stops after the
-// entry with which their keys exceed maxBytes, and returns the entry through which it has read.
+// VisitChanges visits the changes of the entries from first through last, without their positions. It stops before the
+// entry with which their keys would exceed maxBytes, unless that is the first with a change. It returns the entry
+// through which it has read.
 func (o *Outbox) VisitChanges(first, last uint64, maxBytes int, visit func(tileindex.Change)) (uint64, error) {
+	var changes []tileindex.Change
+	var visitedIndex uint64
 	err := o.records.visitRange(first, last+1, func(index uint64, reader *wire.Reader) bool {
 		var change tileindex.Change
-		for reader.Len() > 0 {
+		for changes = changes[:0]; reader.Len() > 0 && reader.Err() == nil; changes = append(changes, change) {
 			change.Flags, change.Key = tileindex.ChangeFlags(reader.Byte()), tile.RoutingKey(reader.Key(string(change.Key)))
 			change.Slide, change.Time = change.Key[:reader.Int(len(change.Key))], change.Time^int64(reader.Uvarint())
-			if maxBytes -= len(change.Key); reader.Err() == nil {
-				visit(change)
-			}
+			maxBytes -= len(change.Key)
 		}
-		if maxBytes < 0 {
-			last = index
+		if reader.Err() != nil || maxBytes < 0 && visitedIndex != 0 {
+			last = visitedIndex
+			return false
 		}
-		return maxBytes >= 0
+		for _, change := range changes {
+			visit(change)
+		}
+		visitedIndex = index
+		return true
 	})
 	return last, err
 }

@@ -21,12 +21,18 @@ const (
 type batch struct {
 	// slides is in the order of their first changes.
 	slides []*changedSlide
-	byName map[tile.RoutingKey]*changedSlide
+	byName map[batchKey]*changedSlide
+}
+
+// batchKey separates a directory of deleted slides from the slide with the same name.
+type batchKey struct {
+	name               tile.RoutingKey
+	isDeletedDirectory bool
 }
 
 // changedSlide is the changes of one slide in a batch.
 type changedSlide struct {
-	name tile.RoutingKey
+	batchKey
 	keys []tile.RoutingKey
 	// flags is that of the last change.
 	flags   tileindex.ChangeFlags
@@ -37,14 +43,15 @@ type changedSlide struct {
 }
 
 func (b *batch) addChange(change tileindex.Change) {
-	slide := b.byName[change.Slide]
+	key := batchKey{change.Slide, change.Flags&tileindex.ChangeIsDeletedDirectory != 0}
+	slide := b.byName[key]
 	if slide == nil {
 		if b.byName == nil {
-			b.byName = map[tile.RoutingKey]*changedSlide{}
+			b.byName = map[batchKey]*changedSlide{}
 		}
-		slide = &changedSlide{name: change.Slide}
+		slide = &changedSlide{batchKey: key}
 		slide.change.Bucket, slide.change.Slide = change.Slide.Split()
-		b.slides, b.byName[change.Slide] = append(b.slides, slide), slide
+		b.slides, b.byName[key] = append(b.slides, slide), slide
 	}
 	slide.keys, slide.flags = append(slide.keys, change.Key), change.Flags
 	slide.isWhole = slide.isWhole || change.Flags&tileindex.ChangeIsWhole != 0
@@ -53,13 +60,20 @@ func (b *batch) addChange(change tileindex.Change) {
 
 // updateChange sets change from the present state, and reports whether it differs from that of the previous call.
 func (s *changedSlide) updateChange(slides Slides) (isNew bool, err error) {
+	if s.isDeletedDirectory {
+		s.change.Event, s.isConfirmed = protocol.EventPurged, true
+		return true, nil
+	}
 	event, isLocal := protocol.EventChanged, slides.isLocal(s.name)
 	if !isLocal || s.flags&tileindex.ChangeIsPlain == 0 {
 		described, err := slides.describeSlide(s.name, tileindex.GetLocalityRange(s.name))
 		if err != nil {
 			return false, err
 		}
-		event = described.getEvent()
+		// A coalesced change also stands for later ones.
+		if event = described.getEvent(); s.isWhole {
+			s.change.Time = max(s.change.Time, described.ChangedAt)
+		}
 	}
 	if !s.isDescribed {
 		s.change.Ranges, err = s.findRanges(slides, !isLocal || s.flags&tileindex.ChangeIsInLargeSlide != 0)

@@ -30,23 +30,24 @@ type Feed struct {
 
 // Start starts the publisher.
 func Start(term *leadership.Term, limits LogLimits, slots ReadSlots) *Feed {
+	limits = limits.addDefaults()
 	scheduler, slides := term.Scheduler, Slides{term: term, slots: slots}
 	f := &Feed{
 		Slides:   slides,
 		Spanning: &SpanningSlides{slides: slides, readings: map[tile.RoutingKey]partsReading{}},
 		Publisher: &Publisher{
-			term: term, slides: slides, outbox: term.State.GetOutbox(),
+			term: term, slides: slides, outbox: term.State.GetOutbox(), maxBacklogSize: limits.OutboxSize,
 			changed: scheduler.NewSignal(), urgent: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1),
 		},
 		Log: &LogServer{
-			term: term, slides: slides, log: term.State.GetChangeLog(), limits: limits.addDefaults(), slots: slots,
-			syncLock: sched.NewSemaphore(scheduler, 1),
+			term: term, slides: slides, log: term.State.GetChangeLog(), limits: limits, slots: slots,
+			syncLock: sched.NewSemaphore(scheduler, 1), rewriteLock: sched.NewSemaphore(scheduler, 1), nearlyFull: scheduler.NewSignal(),
 		},
 	}
 	f.Log.updated.Store(&sched.Event{})
 	scheduler.Go(f.Publisher.run)
 	if term.State.GetRange().Start == "" {
-		scheduler.Go(f.Log.runExpiry)
+		scheduler.Go(f.Log.runTrimming)
 	}
 	return f
 }
@@ -67,6 +68,7 @@ func (f *Feed) FinishApply(effects state.FeedEffects) {
 // Stop follows the end of the term.
 func (f *Feed) Stop() {
 	f.FinishApply(state.FeedEffects{HasChange: true, HasUrgentChange: true, HasLogUpdate: true})
+	f.Log.nearlyFull.Notify()
 }
 
 // callShard sends an idempotent request to the leader of shard.

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -16,23 +15,6 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-const (
-	// expiryCount is the number of searches for old records within LogLimits.Age.
-	expiryCount = 7 * 24
-	// A log that exceeds its size drops one of trimDivisor parts of that.
-	trimDivisor = 16
-)
-
-// LogLimits is the size and the age beyond which the change log drops its oldest records. Only tests set it.
-type LogLimits struct {
-	Size uint64
-	Age  time.Duration
-}
-
-func (l LogLimits) addDefaults() LogLimits {
-	return LogLimits{Size: cmp.Or(l.Size, 1<<30), Age: cmp.Or(l.Age, 7*24*time.Hour)}
-}
-
 // LogServer serves the change log.
 type LogServer struct {
 	term   *leadership.Term
@@ -44,6 +26,10 @@ type LogServer struct {
 	updated atomic.Pointer[sched.Event]
 	// recoveries is that of the last map that a reader has used.
 	recoveries atomic.Pointer[recoverySummary]
+
+	// nearlyFull wakes runTrimming. rewriteLock is held from the read of a stored record until its replacement.
+	nearlyFull  sched.Signal
+	rewriteLock *sched.Semaphore
 
 	// syncLock is held during a sync or the opening, and guards lastSync.
 	syncLock *sched.Semaphore
@@ -75,45 +61,14 @@ func (l *LogServer) Append(publication *changelog.Publication) (isAppended bool,
 	if last.IsBefore(publication.GetPosition()) {
 		update.Publication = publication
 	}
-	if extent := l.log.GetExtent(); extent.End-extent.Start > l.limits.Size {
-		update.Start = extent.End - l.limits.Size + l.limits.Size/trimDivisor
+	if update.Start, err = l.admitAppend(); err != nil {
+		return false, err
 	}
 	if err := l.commitUpdate(update); err != nil {
 		return false, err
 	}
 	last, err = l.log.ReadLastPublication(publication.Shard)
 	return last.Term == publication.Term, err
-}
-
-// runExpiry removes the records that are older than LogLimits.Age.
-func (l *LogServer) runExpiry() {
-	for l.term.Sleep(l.limits.Age/expiryCount) == nil {
-		if err := l.removeOldRecords(); err != nil {
-			l.term.Logger.Debug("expiring the change log failed", "error", err)
-		}
-	}
-}
-
-func (l *LogServer) removeOldRecords() error {
-	extent := l.log.GetExtent()
-	if extent.Start == extent.End {
-		return nil
-	}
-	now, err := l.term.Clock.ReadExpiryTime(0, sequencer.AdmissionTimeout)
-	if err != nil {
-		return err
-	}
-	start, cutoff := extent.End, now.GetCutoff(l.limits.Age).UnixMilli()
-	err = l.log.VisitRecords(extent.Start, extent.End, func(record changelog.Record) bool {
-		if record.AppendedAt >= cutoff {
-			start = record.Offset
-		}
-		return record.AppendedAt < cutoff
-	})
-	if err != nil || start == extent.Start {
-		return err
-	}
-	return l.commitUpdate(&changelog.Update{Start: start})
 }
 
 // open precedes the first cursor. From then on, every change is in an outbox.

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,9 +40,12 @@ type Publisher struct {
 	// These are entries of the shard's log. Both start at 0 in each term.
 	publishedIndex, releasedIndex atomic.Uint64
 
-	// lock is held during a publication, and guards publicationCount.
+	// lock is held during a publication or a coalescing, and guards publicationCount.
 	lock             *sched.Semaphore
 	publicationCount uint64
+	// Only run uses these.
+	maxBacklogSize int
+	backlog        backlog
 }
 
 // FlushRequest is that of rpc.MethodFlushChanges.
@@ -74,7 +78,12 @@ func (p *Publisher) run() {
 		} else if delay < -maxInterval {
 			interval = minInterval
 		}
-		if err := p.publishOutbox(); err != nil {
+		startedAt := term.Now()
+		err := p.publishOutbox()
+		if err != nil || term.Now()-startedAt > callTimeout {
+			err = errors.Join(err, p.limitBacklog())
+		}
+		if err != nil {
 			term.Logger.Debug("publishing changes failed", "shard", term.ID, "error", err)
 			nextAt, _ = 0, term.Sleep(minInterval)
 			continue
@@ -131,14 +140,21 @@ func (p *Publisher) releaseOutbox() error {
 	return err
 }
 
+func (p *Publisher) acquireLock() error {
+	if !p.lock.Acquire(context.Background(), 1, callTimeout) {
+		return protocol.NewError(protocol.StatusUnavailable, "shard %d has not published its changes within %v", p.term.ID, callTimeout)
+	}
+	return nil
+}
+
 // publishOutbox publishes at least the changes that were applied before the call.
 func (p *Publisher) publishOutbox() error {
 	lastIndex := p.outbox.GetLastIndex()
 	if lastIndex <= p.publishedIndex.Load() {
 		return nil
 	}
-	if !p.lock.Acquire(context.Background(), 1, callTimeout) {
-		return protocol.NewError(protocol.StatusUnavailable, "shard %d has not published its changes within %v", p.term.ID, callTimeout)
+	if err := p.acquireLock(); err != nil {
+		return err
 	}
 	defer p.lock.Release(1)
 	for p.publishedIndex.Load() < lastIndex {

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"slices"
-	"strings"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
@@ -19,7 +18,7 @@ func (f *Feed) PurgeNames(bucket string, prefixes tile.PrefixSet) error {
 		if err := f.Log.flushShards(FlushRequest{IsReleasing: true}); err != nil {
 			return err
 		}
-		return (&redaction{LogServer: f.Log, bucket: bucket, prefixes: prefixes, hasTiles: map[string]bool{}}).run()
+		return f.Log.runRewrite((&redaction{LogServer: f.Log, bucket: bucket, prefixes: prefixes, hasTiles: map[string]bool{}}).run)
 	}
 	return f.Publisher.emptyOutbox()
 }
@@ -91,7 +90,7 @@ func (r *redaction) redactChange(change *protocol.Change) error {
 	}
 	if !r.hasTiles[change.Slide] {
 		for change.Event = protocol.EventPurged; r.isPurged(change.Slide); {
-			change.Slide = change.Slide[:strings.LastIndexByte(change.Slide[:len(change.Slide)-1], '/')+1]
+			change.Slide = getParentDirectory(change.Slide)
 		}
 	}
 	return nil

@@ -12,6 +12,8 @@ type FeedOperation struct {
 	PublishedIndex uint64 `cbor:"1,keyasint,omitempty"`
 	// Update is only for the shard that has the change log.
 	Update *changelog.Update `cbor:"2,keyasint,omitempty"`
+	// Coalesced needs feature level 4.
+	Coalesced *changelog.CoalescedRecord `cbor:"3,keyasint,omitempty"`
 }
 
 // FeedEffects is what one call to Apply has done to the records of the change feed.
@@ -33,6 +35,9 @@ func (o *FeedOperation) loadRecords(*tileindex.Update) {}
 func (o *FeedOperation) apply(c *applyContext) WriteResult {
 	if o.PublishedIndex != 0 {
 		c.feed.outbox.Release(o.PublishedIndex)
+	}
+	if o.Coalesced != nil {
+		c.feed.outbox.Replace(o.Coalesced)
 	}
 	if o.Update != nil {
 		c.feed.log.Apply(c.batch, o.Update)

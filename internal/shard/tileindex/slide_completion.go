@@ -33,6 +33,8 @@ const (
 	ChangeIsInLargeSlide
 	// ChangeIsWhole means that any tile of the slide may have changed. Key then equals Slide.
 	ChangeIsWhole
+	// ChangeIsDeletedDirectory stands for deleted slides at any depth under Slide. Only a coalesced outbox has it.
+	ChangeIsDeletedDirectory
 )
 
 // PartCompletion completes a slide in a shard that does not have the key of its completion marker.

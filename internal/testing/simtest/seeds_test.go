@@ -97,6 +97,9 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 		config.MinTableCopyDiskSize = int64(seed%2) * (64 << 20)
 		config.HistoryLimits, config.SlideIndex = historyLimits, slideIndex
 		config.ChangeLogLimits.Size = getChangeLogSize(seed)
+		if seed%4 == 1 {
+			config.ChangeLogLimits.OutboxSize = 512
+		}
 		config.JournalCapacity, config.JournalExtentSize, config.TruncationLogSize = limits.journalCapacity, limits.extentSize, limits.truncationLogSize
 		config.PayloadCacheSize, config.CacheSize, config.SplitTileCount = limits.payloadCacheSize, limits.cacheSize, limits.splitTileCount
 		config.SplitLoad, config.SnapshotChunkSize, config.ScrubPeriod = limits.splitLoad, limits.snapshotChunkSize, limits.scrubPeriod

@@ -25,6 +25,7 @@ const (
 	EventCompleted
 	EventDeleted
 	// EventPurged replaces the changes of a purged slide. Its Slide is the directory that had the purged name.
+	// It also replaces the deleted slides for which an outbox had no room.
 	EventPurged
 )
 
