@@ -7,7 +7,6 @@ import (
 
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/storage/journal"
-	"stripeseal/internal/testing/knownbug"
 )
 
 // The journals of the followers fill up with other groups' payloads after the leader has admitted
@@ -18,23 +17,23 @@ func TestUncommittedPayloadWithoutFreeSpaceDoesNotBlockTheGroup(t *testing.T) {
 	}
 }
 
-// Every quorum then includes the entry's holder, which cannot know that it was never acknowledged.
+// Every quorum then includes the entry's holder.
 func TestPayloadWithoutFreeSpaceDoesNotBlockTheGroupWhileTwoVotersAreDown(t *testing.T) {
 	checkPayloadWithoutFreeSpace(t, 0, 2, 0, 0)
 }
 
 // A journal above logLimit refuses the payload even after overflowTicks.
-func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndJournalsExceedLogLimit(t *testing.T) {
-	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutFreeSpace(t, 0, 2, logLimit, 0) })
+func TestPayloadDoesNotBlockTheGroupWhileTwoVotersAreDownAndJournalsExceedLogLimit(t *testing.T) {
+	checkPayloadWithoutFreeSpace(t, 0, 2, logLimit, 0)
 }
 
 // The free space takes log records, but not the payload.
-func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndFileSystemsLackFreeSpace(t *testing.T) {
-	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutFreeSpace(t, 0, 2, 0, 768<<10) })
+func TestPayloadDoesNotBlockTheGroupWhileTwoVotersAreDownAndFileSystemsLackFreeSpace(t *testing.T) {
+	checkPayloadWithoutFreeSpace(t, 0, 2, 0, 768<<10)
 }
 
 // A follower of an earlier release refuses a payload above hardLimit however long the commit index stands still.
-func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndFollowersRunAnEarlierRelease(t *testing.T) {
+func TestPayloadDoesNotBlockTheGroupWhileTwoVotersAreDownAndFollowersRunAnEarlierRelease(t *testing.T) {
 	disableOverflow := func(c *testCluster) {
 		refusal, leader := payloadRefusal{overflowTick: math.MaxInt64}, c.nodes[0].getControlReplica()
 		leader.runLocked(func() { refusal.commit = leader.commit })
@@ -43,7 +42,29 @@ func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndFollowersRunAnEarl
 			r.runLocked(func() { r.refusal = refusal })
 		}
 	}
-	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutFreeSpace(t, 0, 2, 0, 0, disableOverflow) })
+	checkPayloadWithoutFreeSpace(t, 0, 2, 0, 0, disableOverflow)
+}
+
+// The only live holder cannot tell this acknowledged entry from one that has too few copies to be committed.
+func TestInheritedPayloadWithoutFreeSpaceIsKept(t *testing.T) {
+	const capacity = 4 << 20
+	runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 2, config: Config{JournalCapacity: capacity}}, func(c *testCluster) {
+		for _, n := range c.nodes[3:] {
+			c.fillJournal(n, logLimit)
+			c.network.Isolate(n.address)
+		}
+		c.sleepFor(2 * time.Second)
+		if err := c.commitProposal(0, newPut(77, capacity/8)); err != nil {
+			t.Fatal(err)
+		}
+		c.crashNode(c.nodes[0])
+		c.crashNode(c.nodes[1])
+		c.network.Heal()
+		c.sleepFor(3 * abandonmentTicks * tickInterval)
+		c.startStoppedNodes()
+		c.waitForWrites(5 * time.Second)
+		c.readAllPayloads()
+	})
 }
 
 // fillJournal appends uncommitted payloads of group 1 until the live payloads exceed limit sixteenths of the capacity.

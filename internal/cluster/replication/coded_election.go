@@ -76,6 +76,9 @@ func (r *replica) isCandidateIn(term uint64) bool {
 }
 
 func (r *replica) handleVoteResponse(m *message) {
+	if r.countAbandonmentVote(m) {
+		return
+	}
 	var undecoded []codedEntry
 	if !m.flag && r.isCandidateIn(m.term) {
 		undecoded = r.listUndecodedEntries()
@@ -87,22 +90,28 @@ func (r *replica) handleVoteResponse(m *message) {
 	if r.election.recovery == nil || r.election.recovery.term != r.term {
 		r.election.recovery = &tailRecovery{term: r.term}
 	}
-	recovery := r.election.recovery
-	if !recovery.hasVoteOf(m.from) {
-		recovery.votes = append(recovery.votes, *m)
-	}
-	r.startRecovery(recovery, undecoded)
+	r.election.recovery.addVote(m)
+	r.startRecovery(r.election.recovery, undecoded)
 }
 
 // startRecovery makes one attempt at a time, with a quorum of votes. It makes another after a later
 // vote, which can be the missing evidence that an entry is not committed.
 func (r *replica) startRecovery(recovery *tailRecovery, undecoded []codedEntry) {
-	table := r.table.Load()
-	voters := table.self | table.selectMembers(func(voter member) bool { return recovery.hasVoteOf(voter.id) })
-	if !recovery.isRunning && len(recovery.votes) > recovery.countedVoteCount && table.hasQuorum(voters) {
+	if !recovery.isRunning && len(recovery.votes) > recovery.countedVoteCount && r.hasVoteQuorum(recovery) {
 		recovery.countedVoteCount = len(recovery.votes)
 		recovery.isRunning = true
 		r.host.scheduler.Go(func() { r.recoverTail(recovery, undecoded) })
+	}
+}
+
+func (r *replica) hasVoteQuorum(recovery *tailRecovery) bool {
+	table := r.table.Load()
+	return table.hasQuorum(table.self | table.selectMembers(func(voter member) bool { return recovery.hasVoteOf(voter.id) }))
+}
+
+func (t *tailRecovery) addVote(vote *message) {
+	if !t.hasVoteOf(vote.from) {
+		t.votes = append(t.votes, *vote)
 	}
 }
 
@@ -170,13 +179,17 @@ func (r *replica) finishRecovery(recovery *tailRecovery, undecodable []codedEntr
 func (r *replica) rewriteTail(commit, removedIndex uint64) {
 	rewrite := message{from: r.key.id, to: r.key.id, term: r.term, index: r.log.getLastIndex(), commit: commit}
 	if removedIndex != 0 {
-		r.logger.Info("removing uncommitted entries that cannot be decoded", "term", r.term, "index", removedIndex)
+		r.logger.Info("removing uncommitted entries that cannot be decoded or stored", "term", r.term, "index", removedIndex)
 		r.host.counters.truncationCount.Add(1)
 		rewrite.index = removedIndex - 1
 		rewrite.entries = []*raftpb.Entry{{Term: new(r.term), Index: new(removedIndex)}}
 	}
 	rewrite.logTerm = r.log.getTerm(rewrite.index)
 	r.stepRaft(rewrite.convertToRaft(raftpb.MsgApp))
+	r.campaignWithoutPreVote()
+}
+
+func (r *replica) campaignWithoutPreVote() {
 	r.forgetLeader()
 	if r.canCampaign() {
 		r.stepRaft((&message{from: r.key.id, to: r.key.id, term: r.term}).convertToRaft(raftpb.MsgTimeoutNow))

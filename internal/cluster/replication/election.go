@@ -65,6 +65,8 @@ type electionState struct {
 	// recovery is nil, or belongs to the last election in which the replica had coded entries to decode.
 	recovery             *tailRecovery
 	recoveryFailureCount int
+	// abandonment is nil, or belongs to the term after the last one in which the replica led and had a blocked entry.
+	abandonment *abandonment
 }
 
 func (e *electionState) hasReport(id replicaID) bool {
