@@ -94,6 +94,7 @@ type checkpointPlan struct {
 	size                      checkpointSize
 	// maxIncrementBytes is the size above which a run would exceed the quota, so that a base is written instead.
 	maxIncrementBytes int64
+	growth            runGrowth
 }
 
 // scheduleCheckpoint starts a run if one is due. The caller holds the runner's lock.
@@ -119,7 +120,7 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	if (isDue || isOverdue || isRecovered) && c.isSettled(clusterMap) {
 		plan := c.planRun(status, device.CauseCheckpoint)
 		if isRecovered {
-			plan.cause, plan.allowance = device.CauseRepair, math.MaxInt64
+			plan.cause, plan.allowance, plan.growth = device.CauseRepair, math.MaxInt64, runGrowth{}
 		}
 		// The frees after a split need a base of this shard and of each child. Before the deadline, they exceed the allowance only for a purge, on full disks or beyond the space bound.
 		mayExceed := observation.FreeDelay == 0 || !c.isNarrowed() || c.retention.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes
@@ -237,6 +238,9 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 	plan.isBase = c.needsBase || !previous.HasRecords() || !previous.IsOfGeneration(c.term.Number) || previous.Keys != plan.rangeState.Keys || previous.IsBaseOverdue(plan.weight)
 	clusterMap := c.term.Maps.GetMap()
 	plan.size = c.sizer.estimateSize()
+	if cause == device.CauseCheckpoint {
+		plan.growth = c.planGrowth(clusterMap)
+	}
 	plan.maxIncrementBytes = plan.size.getMaxBaseBytes() + c.sizer.getSlackBytes(clusterMap) - plan.size.chainBytes
 	if c.refused.delay > 0 {
 		// The disks lack the quota, so the smaller of the two runs is the one that may fit.
@@ -273,7 +277,7 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 	clusterMap, sample, startedAt := c.term.Maps.GetMap(), c.sizer.startSample(), c.term.Now()
 	c.runner.start(task{kind: jobCheckpoint, run: run.writeCheckpoint, finish: func(err error) {
 		if run.isBase && (err == nil || errors.Is(err, errOverAllowance)) {
-			c.sizer.finishSample(sample, cmp.Or(run.storedBytes, run.measuredBytes))
+			c.sizer.finishSample(sample, cmp.Or(run.storedBytes, run.measuredBytes), run.expansionBytes)
 		}
 		if err == nil {
 			c.mapCredentials = clusterMap.Credentials

@@ -54,7 +54,7 @@ func (q *CheckpointQuota) Update(clusterMap *clustermap.Map, usableShare float64
 	sizes := make([]checkpointSize, len(leaders))
 	for index, leader := range leaders {
 		leader.runner.lockShared()
-		sizes[index] = leader.Checkpointer.sizer.estimateSize()
+		sizes[index] = leader.Checkpointer.sizer.estimateReservedSize(clusterMap)
 		leader.runner.unlockShared()
 	}
 	quotaBytes, storedBytes := sumQuota(sizes)

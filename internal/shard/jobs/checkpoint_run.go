@@ -46,6 +46,8 @@ type checkpointRun struct {
 	parts  []*WrittenStripe
 	// storedBytes is the size of the parts that were written, and measuredBytes that of the parts that were measured.
 	storedBytes, measuredBytes int64
+	// expansionBytes is checkpointSize.expansionBytes, once a base is encoded.
+	expansionBytes int64
 	// manifest is set once the run is committed.
 	manifest *checkpoint.Manifest
 }
@@ -153,7 +155,7 @@ func (r *checkpointRun) writeWithinLimits(encode func(partStore) (*checkpoint.Ma
 		quota.baseLock.Acquire(context.Background(), 1, sched.Forever)
 		defer quota.baseLock.Release(1)
 	}
-	if r.isBase && (r.isAwaited || r.allowance == math.MaxInt64) {
+	if r.isBase && r.growth.versionBytes == 0 && (r.isAwaited || r.allowance == math.MaxInt64) {
 		return encode(r.storePart)
 	}
 	r.measuredBytes = 0
@@ -281,10 +283,15 @@ func (r *checkpointRun) writeRun(startTime int64) (*checkpoint.Manifest, error) 
 func (r *checkpointRun) addRecords(snapshot state.Snapshot, keys []string, writer *checkpoint.Writer) error {
 	hasLevel4 := r.term.Maps.GetMap().HasLevel(clustermap.Level4)
 	snapshot.OmitsCatalog, writer.OmitsHashes = hasLevel4, hasLevel4
-	if r.isBase {
-		return snapshot.ExportAll(writer.Add)
+	if !r.isBase {
+		return snapshot.ExportChanged(keys, writer.Add)
 	}
-	return snapshot.ExportChanged(keys, writer.Add)
+	expandedBytes, err := snapshot.SumExpandedBytes()
+	if err != nil {
+		return err
+	}
+	r.expansionBytes = expandedBytes * int64(r.limits.geometry.GetWidth()) / int64(r.limits.geometry.DataCount)
+	return snapshot.ExportAll(writer.Add)
 }
 
 // storePart writes one part as a stripe. Its write stays open until writeCheckpoint finishes it.
@@ -298,6 +305,9 @@ func (r *checkpointRun) storePart(part checkpoint.PartID, content []byte, isHead
 	defer r.term.BackgroundMemory.Release(int64(storedBytes))
 	*r.lastNumber = part.Number
 	id := checkpoint.MarkWideHead(chunkstore.SegmentID{Shard: r.term.ID, WriteID: part.GetWriteID(geometry, isHead)})
+	if r.isDeferrable() {
+		id.Sequence |= chunkstore.DeferrablePartFlag
+	}
 	r.runner.lock()
 	r.locks.openWrites[id.WriteID] = r.term.Maps.GetMap()
 	r.runner.unlock()
@@ -308,6 +318,15 @@ func (r *checkpointRun) storePart(part checkpoint.PartID, content []byte, isHead
 	}
 	r.parts = append(r.parts, &WrittenStripe{Written: written, record: state.NewPartRecord(written.Layout)})
 	return nil
+}
+
+// isDeferrable follows the measurement of the run.
+func (r *checkpointRun) isDeferrable() bool {
+	var replacedBytes int64
+	if r.isBase {
+		replacedBytes = r.size.chainBytes
+	}
+	return r.growth.isDeferrable(r.measuredBytes, replacedBytes)
 }
 
 // visitRuns reads runs of the shard's checkpoint.

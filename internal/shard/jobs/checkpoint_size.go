@@ -22,6 +22,8 @@ const (
 type checkpointSize struct {
 	// chainBytes is the size of the committed checkpoint, and baseBytes that of a base of the present records.
 	chainBytes, baseBytes int64
+	// expansionBytes is what a base would gain if every indexed tile got a record of its own.
+	expansionBytes int64
 }
 
 func (s checkpointSize) getMaxBaseBytes() int64 { return s.baseBytes + s.baseBytes/baseMarginDivisor }
@@ -36,29 +38,52 @@ type checkpointSizer struct {
 	isStarted           bool
 }
 
-// baseSample is the size of a base, with the shard's tile count and checkpoint.KeyLog.GetChangedBytes at its start.
-type baseSample struct{ baseBytes, tileCount, changedBytes int64 }
-
-// startSample returns a sample without baseBytes.
-func (s *checkpointSizer) startSample() baseSample {
-	return baseSample{tileCount: s.state.GetTotals().CountTileRecords(), changedBytes: s.state.GetKeyLog().GetChangedBytes()}
+// baseSample is a measured base.
+type baseSample struct {
+	baseBytes, expansionBytes int64
+	// These are the shard's counts, state.VersionTotals.EntryBytes and checkpoint.KeyLog.GetChangedBytes at its start.
+	tileCount, indexedCount, versionBytes, changedBytes int64
 }
 
-func (s *checkpointSizer) finishSample(sample baseSample, baseBytes int64) {
-	sample.baseBytes = baseBytes
+// startSample returns a sample without baseBytes and expansionBytes.
+func (s *checkpointSizer) startSample() baseSample {
+	totals := s.state.GetTotals()
+	return baseSample{
+		tileCount: totals.CountTileRecords(), indexedCount: totals.Indexed.TileCount, versionBytes: totals.Versions.EntryBytes,
+		changedBytes: s.state.GetKeyLog().GetChangedBytes(),
+	}
+}
+
+func (s *checkpointSizer) finishSample(sample baseSample, baseBytes, expansionBytes int64) {
+	sample.baseBytes, sample.expansionBytes = baseBytes, expansionBytes
 	s.last, s.inheritedErrorBytes, s.isStarted = sample, 0, true
 }
 
 // getMaxErrorBytes bounds the change of a base's size since the last sample.
 func (s *checkpointSizer) getMaxErrorBytes() int64 {
-	return s.inheritedErrorBytes + maxStripeCost*(s.state.GetKeyLog().GetChangedBytes()-s.last.changedBytes)
+	// The key log does not have the size of a deleted record.
+	expiredBytes := max(s.last.versionBytes-s.state.GetTotals().Versions.EntryBytes, 0)
+	return s.inheritedErrorBytes + maxStripeCost*(s.state.GetKeyLog().GetChangedBytes()-s.last.changedBytes+expiredBytes)
 }
 
 // estimateSize assumes that the tiles since the last sample have records of the same mean size.
 func (s *checkpointSizer) estimateSize() checkpointSize {
 	addedCount := max(s.state.GetTotals().CountTileRecords()-s.last.tileCount, 0)
 	addedBytes := min(s.last.baseBytes/max(s.last.tileCount, 1)*addedCount, s.getMaxErrorBytes(), s.last.baseBytes)
-	return checkpointSize{chainBytes: s.state.GetSegments().GetTotals().CheckpointBytes, baseBytes: s.last.baseBytes + addedBytes}
+	indexedShare := min(float64(s.state.GetTotals().Indexed.TileCount)/float64(max(s.last.indexedCount, 1)), 1)
+	return checkpointSize{
+		chainBytes: s.state.GetSegments().GetTotals().CheckpointBytes, baseBytes: s.last.baseBytes + addedBytes,
+		expansionBytes: int64(indexedShare * float64(s.last.expansionBytes)),
+	}
+}
+
+// estimateReservedSize is estimateSize with the largest base that deletes can cause.
+func (s *checkpointSizer) estimateReservedSize(clusterMap *clustermap.Map) checkpointSize {
+	size := s.estimateSize()
+	if size.expansionBytes > 0 && s.mayExpandOnDelete(clusterMap) {
+		size.baseBytes += size.expansionBytes
+	}
+	return size
 }
 
 // getSlackBytes returns by how much the shard's checkpoints may exceed their quota. In a full cluster it is the
@@ -73,32 +98,31 @@ func (s *checkpointSizer) getSlackBytes(clusterMap *clustermap.Map) int64 {
 func (s *checkpointSizer) scheduleMeasurement(clusterMap *clustermap.Map) {
 	sample := s.startSample()
 	if !s.isStarted {
-		s.finishSample(sample, s.state.GetSegments().GetTotals().CheckpointBytes)
+		s.finishSample(sample, s.state.GetSegments().GetTotals().CheckpointBytes, 0)
 		missingCount := sample.tileCount - s.state.GetCheckpointStatus().Manifest.CountRecords()
 		s.inheritedErrorBytes = s.last.baseBytes + maxStripeCost*maxRecordSize*max(missingCount, 0)
+		if sample.indexedCount > 0 {
+			// The segments' live bytes include the pages of listing tables.
+			pageBytes := s.state.GetSegments().GetTotals().LiveBytes - s.state.GetTotals().GetSealedLiveBytes()
+			s.inheritedErrorBytes += maxStripeCost * max(pageBytes, 0)
+		}
 	}
 	toleratedBytes := max(s.last.baseBytes/baseMarginDivisor, checkpoint.SmallestRunSize)
 	if errorBytes := s.getMaxErrorBytes(); errorBytes <= toleratedBytes || errorBytes <= s.getSlackBytes(clusterMap) ||
 		!s.runner.canStart(jobCheckpointSizing) {
 		return
 	}
-	var baseBytes int64
-	s.runner.start(task{kind: jobCheckpointSizing, run: func() (err error) {
-		baseBytes, err = s.measureBase()
-		return err
-	}, finish: func(err error) {
+	run := &checkpointRun{environment: s.environment, checkpointPlan: checkpointPlan{isBase: true}, lastNumber: new(uint64)}
+	s.runner.start(task{kind: jobCheckpointSizing, run: func() error { return s.measureBase(run) }, finish: func(err error) {
 		if err == nil {
-			s.finishSample(sample, baseBytes)
+			s.finishSample(sample, run.measuredBytes, run.expansionBytes)
 		}
 	}})
 }
 
-func (s *checkpointSizer) measureBase() (int64, error) {
-	run := &checkpointRun{environment: s.environment, checkpointPlan: checkpointPlan{isBase: true}}
-	run.lastNumber = new(uint64)
-	var err error
+func (s *checkpointSizer) measureBase(run *checkpointRun) (err error) {
 	if run.limits, err = s.choosePartLimits(device.CauseCheckpoint); err != nil {
-		return 0, err
+		return err
 	}
 	var encryptedMap []byte
 	if s.term.ID == checkpoint.MapShard {
@@ -108,8 +132,8 @@ func (s *checkpointSizer) measureBase() (int64, error) {
 	defer snapshot.Close()
 	writer := run.newWriter(encryptedMap, run.measurePart)
 	if err := run.addRecords(snapshot, nil, writer); err != nil {
-		return 0, err
+		return err
 	}
 	_, err = writer.Finish(checkpoint.Manifest{}, checkpoint.Run{})
-	return run.measuredBytes, err
+	return err
 }

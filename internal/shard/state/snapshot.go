@@ -59,6 +59,16 @@ func (s Snapshot) ExportAll(visit RecordVisitor) error {
 	return errors.Join(err, iterator.Close())
 }
 
+// SumExpandedBytes returns about the size of the records that the expansion of all indexed tiles would add.
+func (s Snapshot) SumExpandedBytes() (total int64, err error) {
+	err = tileindex.ReadStore(s.store, s.id, tileindex.AllKeys, func(index *tileindex.Reader) {
+		for block := range index.VisitAllBlocks(tileindex.AllKeys) {
+			total += block.GetExpandedSize()
+		}
+	})
+	return total, err
+}
+
 // getOmittedEnd returns the end of the bucket's catalog if OmitsCatalog excludes the record of key, and otherwise "".
 func (s Snapshot) getOmittedEnd(key []byte) tile.RoutingKey {
 	if !s.OmitsCatalog {

@@ -58,6 +58,12 @@ func (b *Block) GetStoredSize() int {
 	return fixedSize + b.bodySize + len(b.LastKey)
 }
 
+// GetExpandedSize returns about the bytes that the versions of the block's live tiles would take in a checkpoint.
+func (b *Block) GetExpandedSize() int64 {
+	const versionSize = 12
+	return int64(b.CountLiveTiles()) * int64(versionSize+(b.Page.Size+b.bodySize)/max(b.TileCount, 1))
+}
+
 // CountLiveTiles returns the number of tiles that are not removed.
 func (b *Block) CountLiveTiles() int {
 	count := b.TileCount

@@ -48,7 +48,8 @@ func (d *capacityDisk) beginWrite(header Header, cause device.Cause, usesReserve
 	if !d.isServing() || d.isDraining || d.table.index.find(header.ID) != nil {
 		return nil, false
 	}
-	if isAdmitted := d.admits(cause) || usesReserve && d.table.admitsToReserve(header.Length, cause); !isAdmitted {
+	isAdmitted := d.admits(cause) || usesReserve && d.table.admitsToReserve(header.Length, cause)
+	if !isAdmitted || header.ID.isDeferrable() && !d.table.admitsDeferrablePart(header.Length) {
 		// Freed units can join clean ones to form a slot.
 		return nil, d.table.version == unitVersion && d.table.freedBlockCount > 0
 	}
@@ -70,7 +71,7 @@ func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMeth
 		reserveCause, usesReserve = device.CausePressure, false
 	}
 	checkSpace := func() error {
-		return d.checkFileSystemSpace(len(buffer), reserveCause, usesReserve)
+		return d.checkFileSystemSpace(len(buffer), reserveCause, usesReserve, header.ID.isDeferrable())
 	}
 	if err := d.checkWriteError(d.useFiles(checkSpace)); err != nil {
 		return err

@@ -27,7 +27,7 @@ func getFileSystemReserveSize(space device.Space) int64 {
 }
 
 // checkFileSystemSpace returns device.ErrNoSpace if a write of size bytes would leave less than the reserve for cause.
-func (d *capacityDisk) checkFileSystemSpace(size int, cause device.Cause, usesReserve bool) error {
+func (d *capacityDisk) checkFileSystemSpace(size int, cause device.Cause, usesReserve, isDeferrable bool) error {
 	if device.IsBlockDevice(d.file) {
 		return nil
 	}
@@ -51,6 +51,9 @@ func (d *capacityDisk) checkFileSystemSpace(size int, cause device.Cause, usesRe
 	}
 	if err != nil || remainingSize >= reserveSize {
 		return err
+	}
+	if isDeferrable {
+		level = ReserveMost
 	}
 	if isDelayed := d.markFileSystemFull(cause); isDelayed && level < ReserveAll || remainingSize < reserveSize>>level {
 		return device.ErrNoSpace

@@ -49,6 +49,15 @@ const CheckpointPartFlag = 1 << 62
 // IsCheckpointPart reports whether the segment's chunks count against the quota of checkpoints.
 func (id SegmentID) IsCheckpointPart() bool { return id.Sequence&CheckpointPartFlag != 0 }
 
+// DeferrablePartFlag is set in the Sequence of a part whose run takes more space than it frees, and can wait. Such a
+// part leaves the reserve of ReserveMost to the runs that free space. Earlier releases ignore the flag.
+const DeferrablePartFlag = 1 << 58
+
+// isDeferrable is false for a chunk that is repaired or moved.
+func (id ChunkID) isDeferrable() bool {
+	return id.Segment.IsCheckpointPart() && id.Segment.Sequence&DeferrablePartFlag != 0 && id.Write == id.Segment.WriteID
+}
+
 // GetPartReserveCause returns the cause whose ReserveLevel applies to a new part of a checkpoint. Frees wait for every
 // checkpoint, also that of a purge or a recovery, except one that a rebalance rewrites.
 func GetPartReserveCause(cause device.Cause) device.Cause {
@@ -93,6 +102,11 @@ func (t *table) admits(cause device.Cause, quotaBlockCount int) bool {
 // admits reports whether the reserve remains after a largest chunk. The reserve holds at least one such chunk.
 func (l ReserveLevel) admits(availableBlockCount, totalBlockCount, fullBlockCount int) bool {
 	return l == ReserveAll || availableBlockCount-fullBlockCount >= max(totalBlockCount/(reserveDivisor<<l), fullBlockCount)
+}
+
+// admitsDeferrablePart reports whether the reserve of ReserveMost remains after a chunk of length bytes.
+func (t *table) admitsDeferrablePart(length int) bool {
+	return t.countAvailableBlocks()-t.countSlotBlocks(getStoredSize(length)) >= t.label.getBlockCount()/(reserveDivisor<<ReserveMost)
 }
 
 // admitsToReserve reports whether Client.WriteReserved may store length bytes.

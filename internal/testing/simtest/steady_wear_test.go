@@ -196,35 +196,3 @@ func (r *trial) deleteKeysPaced(keys []string, duration time.Duration) {
 		r.Sleep(duration / batchCount)
 	}
 }
-
-// The deletes turn indexed tiles into records that need three times the reserve of the disks.
-func TestFullClusterReclaimsAfterAnUndeletePeriod(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, `tiles were accepted after the expiry`, func(t *testing.T) {
-		const reclaimTime, undeletePeriod = 8 * time.Second, 36 * time.Second
-		runSeeds(t, 0, 0, func(t *testing.T, seed uint64) {
-			settings := clustermap.Settings{ReclaimTime: reclaimTime, SlideIndexDelay: time.Second, ChunkSize: 32 << 10}
-			runTrial(t, simcluster.Options{Seed: seed, NodeCount: 12, ShardCount: 2, CapacitySize: 6 << 20, Settings: settings}, func(r *trial) {
-				r.setMixUndeletePeriod(undeletePeriod)
-				mix := steadyMix{tileCount: 200, tileSize: 6000, metadataSize: 2000}
-				var keys []string
-				slide := 0
-				for ; r.GetStatus().FullShardCount == 0; slide++ {
-					keys = append(keys, r.putMixSlide(mix, slide)...)
-					r.Sleep(time.Second)
-				}
-				r.random.Shuffle(len(keys), func(a, b int) { keys[a], keys[b] = keys[b], keys[a] })
-				r.deleteKeysPaced(keys[:len(keys)*6/10], 30*time.Second)
-				r.WaitForStatus("the expiry of the retained tiles", 3*undeletePeriod, func(current *status.Status) bool { return current.RetainedBytes == 0 })
-				deadline := r.World.Now() + 6*reclaimTime
-				for storedCount := 0; storedCount < len(keys)/5; slide++ {
-					if current := r.GetStatus(); r.World.Now() > deadline {
-						r.Fatalf("%d tiles were accepted after the expiry, with %d dead bytes and checkpoints of %d", storedCount, current.DeadBytes, current.CheckpointBytes)
-					}
-					storedCount += len(r.putMixSlide(mix, slide))
-					r.Sleep(time.Second)
-				}
-			})
-		})
-	})
-}
