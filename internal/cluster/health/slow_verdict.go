@@ -16,6 +16,8 @@ const (
 	busyLingerTime = 10 * time.Second
 	// lastingTime exceeds the time for which the late probes of a shortage of a few seconds are recent.
 	lastingTime = 12 * time.Second
+	// uninterruptedTime of late probes demotes any node of a small cluster, where it delays a large share of the requests.
+	uninterruptedTime = 8 * time.Second
 	// A node that has shed its leaderships after lastingTime is demoted after maxLateTime.
 	maxLateTime = 3 * lastingTime
 	// lateTimeDecayDivisor slows the decay of tracker.lateTime, so that repeated bursts add up.
@@ -89,7 +91,10 @@ func (c *verdictCounts) addTracker(t *tracker, sign int) {
 	}
 }
 
-func (c verdictCounts) getLimit() int { return max(1, c.up/slowShareDivisor) }
+// getLimit returns the most nodes with one kind of verdict. A cluster that can do without maxFailedCount nodes may avoid as many.
+func (c verdictCounts) getLimit() int {
+	return max(1, c.up/slowShareDivisor, min(maxFailedCount, c.up-clustermap.VoterCount))
+}
 
 // isException reports whether so few nodes have verdicts that one more is a fault of its node, and not the noise of the cluster.
 func (c verdictCounts) isException(isSevere bool) bool {
@@ -172,7 +177,7 @@ func (t *tracker) updateLateTime(evidence string, round Round, others verdictCou
 func (r Round) canShed() bool { return r.Survey.clusterMap.HasLevel(clustermap.Level4) }
 
 // judgeLateProbes updates t.slowNode with evidence, which may be "". A demotion adds work to the other nodes. So it needs
-// lasting evidence while those are saturated and the node only shares their lack of processor time, or while many are slow.
+// lasting evidence while those are saturated and the node only shares their lack of processor time, or while many of a large cluster are slow.
 func (t *tracker) judgeLateProbes(id clustermap.NodeID, evidence string, round Round, others verdictCounts) {
 	survey, verdict := round.Survey, &t.slowNode
 	isSevere := evidence != "" && survey.describeLateProbes(id, severeLimits) != ""
@@ -181,8 +186,10 @@ func (t *tracker) judgeLateProbes(id clustermap.NodeID, evidence string, round R
 	var minAccusedTime time.Duration
 	switch {
 	case isLasting, isSevere && others.isException(true):
-	case isDoubtful, !others.isException(false):
+	case isDoubtful, !others.isException(false) && survey.clusterMap.IsLarge():
 		minAccusedTime = sched.Forever
+	case !others.isException(false):
+		minAccusedTime = uninterruptedTime
 	case survey.isSaturated:
 		minAccusedTime = measurementDelay
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// campaignStagger separates the first campaigns of the live voters, in placement order.
+	// campaignStagger separates the first campaigns of the live voters, in the order of clustermap.RankLeaders.
 	campaignStagger = 30 * time.Millisecond
 	// firstCampaignStagger does so in a new group, whose preferred leader may start a little later.
 	firstCampaignStagger = 500 * time.Millisecond
@@ -58,6 +58,8 @@ type electionState struct {
 	failedCount  int
 	// abstainTick is the tick until which the replica does not campaign.
 	abstainTick int64
+	// holdTick is the tick until which the replica keeps a leadership that was transferred to it, if it can serve.
+	holdTick int64
 	// commitNoticeTick is when the replica last sent a kindCommitNotice.
 	commitNoticeTick int64
 	// voteExpiry is when the election of the replica's last vote has had time to finish.
@@ -226,7 +228,11 @@ func (r *replica) canCampaign() bool {
 }
 
 func (r *replica) getStaggerDelay() (delay time.Duration) {
-	for _, node := range r.table.Load().placement {
+	nodes := r.table.Load().placement
+	if r.term > 1 && len(nodes) == clustermap.VoterCount {
+		nodes = clustermap.RankLeaders(nodes, r.key.shard)
+	}
+	for _, node := range nodes {
 		if node == r.host.config.NodeID {
 			break
 		}

@@ -18,6 +18,11 @@ const (
 	// In quotaTicks, a node starts only one follower's part of a share as optional transfers to one peer. The peer's
 	// heartbeats then include them, even if slow SSDs delay the elections.
 	quotaTicks = transferRetryTicks
+	// returnDelayTicks follows a timeout of a peer that has not restarted. Its cause often recurs, and each
+	// leadership that the peer has regained by then stalls its requests again.
+	returnDelayTicks = 50
+	// leadershipHoldTicks follows a transfer. While nodes fail, two of them can each take the other for the better leader.
+	leadershipHoldTicks = 20
 )
 
 // leaderLimits is the numbers of leaderships that follow from one map.
@@ -99,8 +104,12 @@ func (h *Host) noteSlowSSD(tick int64, isStalled bool) {
 
 // listOptionalTargets returns a copy of nodes without those that decline optional transfers.
 func (h *Host) listOptionalTargets(nodes []clustermap.NodeID) []clustermap.NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(id clustermap.NodeID) bool { return h.getPeer(id).declinesOptionalTransfers.Load() })
+	return slices.DeleteFunc(slices.Clone(nodes), func(id clustermap.NodeID) bool {
+		return h.getPeer(id).declinesOptionalTransfers.Load() || h.getPeer(id).hasJustReturned()
+	})
 }
+
+func (p *peer) hasJustReturned() bool { return p.host.tick.Load() < p.returnTick.Load() }
 
 // admitOptionalTransfer charges one transfer to the quota of target and to the node's budget, if both have room.
 func (h *Host) admitOptionalTransfer(target clustermap.NodeID, tick int64) bool {
@@ -146,7 +155,7 @@ func (r *replica) startHandover(current *clustermap.Map, placement []clustermap.
 // does so only from a node that has clearly more leaderships.
 func (p *peer) acceptsOwnShard() bool {
 	switch {
-	case !p.isLive.Load() || p.declinesLeadership.Load():
+	case !p.isLive.Load() || p.declinesLeadership.Load() || p.hasJustReturned():
 		return false
 	case p.isFullOfLeaders.Load():
 		return p.host.hasExcessLeaders()
@@ -155,7 +164,7 @@ func (p *peer) acceptsOwnShard() bool {
 }
 
 // moveToBetterLeader hands over to the preferred leader or, while that cannot lead, to a node that ranks before this one.
-// Elections favor its successor, which has the longest log but would lead all its shards.
+// An election can go to the successor with the longest log, which would then lead all its shards.
 func (r *replica) moveToBetterLeader(current *clustermap.Map, placement []clustermap.NodeID, tick int64) {
 	h, planned := r.host, current.FindLeader(placement, r.key.shard)
 	for _, id := range [...]clustermap.NodeID{placement[0], planned} {

@@ -51,6 +51,8 @@ type peer struct {
 	batchTick, lastReceiveTick atomic.Int64
 	// neededTick is when a replica of this node last depended on the peer.
 	neededTick atomic.Int64
+	// returnTick is the tick until which the peer gets only those leaderships that their leader must give up.
+	returnTick atomic.Int64
 	// lateConfirmTick is when the peer last failed to answer a confirmation in time.
 	lateConfirmTick atomic.Int64
 	address         atomic.Pointer[string]
@@ -194,6 +196,9 @@ func (p *peer) acceptBatch(received *batch) bool {
 	}
 	if p.bootID.Load() == received.journalPosition.bootID {
 		p.margin.addSilence(tick-p.lastReceiveTick.Load(), tick)
+		if !p.hasReceived() && tick-p.neededTick.Load() < heartbeatLingerTicks {
+			p.returnTick.Store(tick + returnDelayTicks)
+		}
 	}
 	if !p.hasReceived() || p.bootID.Load() != received.journalPosition.bootID {
 		p.isReceivingFromThisNode = false

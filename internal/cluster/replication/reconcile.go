@@ -196,7 +196,7 @@ func (r *replica) reconcileGroup(current *clustermap.Map, tick int64) {
 		r.startTransfer(slices.Concat(plan.placement, table.listNodes()), tick)
 	case change != nil:
 		r.proposeChange(change)
-	case plan.placement[0] != r.host.config.NodeID:
+	case plan.placement[0] != r.host.config.NodeID && (tick >= r.election.holdTick || r.host.hasExcessLeaders()):
 		r.moveToBetterLeader(current, plan.placement, tick)
 	}
 }

@@ -271,6 +271,7 @@ func (r *replica) handleMessage(m *message) {
 		r.stepRaft(m.convertToRaft(raftpb.MsgPreVoteResp))
 	case kindTimeoutNow:
 		if r.canCampaign() {
+			r.election.holdTick = r.host.tick.Load() + leadershipHoldTicks
 			r.stepRaft(m.convertToRaft(raftpb.MsgTimeoutNow))
 			r.scheduleCampaign(r.getRetryDelay())
 		}

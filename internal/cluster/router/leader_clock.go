@@ -48,7 +48,8 @@ func (c *leaderClock) update(other leaderClock) {
 // leader's clock before a new reading only makes its deadline earlier, and its fence covers the time after it.
 func (w *writeState) readLeaderClock(node *clustermap.Node, term uint64, mayBeAbandoned bool) (best leaderClock, _ error) {
 	w.router.mutex.Lock()
-	cached := w.shard.clock
+	// Another reading would be no better than twice the median ping. Under overload, each late write would take all three.
+	cached, maxError := w.shard.clock, max(maxClockError, 2*w.router.pingTimeout.getTimeout(w.router.scheduler.Now())/lateFactor)
 	w.router.mutex.Unlock()
 	if !mayBeAbandoned && cached.term == term && !cached.isOld(w.router.scheduler.Now()) {
 		return cached, nil
@@ -58,7 +59,7 @@ func (w *writeState) readLeaderClock(node *clustermap.Node, term uint64, mayBeAb
 		if err != nil || clock.term != term {
 			return clock, err
 		}
-		if best.update(clock); !mayBeAbandoned || best.getRoundTripTime() <= maxClockError {
+		if best.update(clock); !mayBeAbandoned || best.getRoundTripTime() <= maxError {
 			break
 		}
 	}

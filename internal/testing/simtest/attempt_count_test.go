@@ -130,7 +130,7 @@ func TestStallsDoNotMultiplyAttempts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runSeeds(t, 1, 1, func(t *testing.T, seed uint64) {
+			runSeeds(t, 1, 2, func(t *testing.T, seed uint64) {
 				runTrial(t, simcluster.Options{Seed: seed, NodeCount: nodeCount, ShardCount: 4 * nodeCount}, func(r *trial) {
 					r.Network.SetBaseLatency(roundTripTime / 2)
 					counts := r.countAttempts(func(isEnded *bool) { test.inject(r, isEnded) })
