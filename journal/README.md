@@ -638,7 +638,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A lost piece of a retained object kept its neighbours without redundancy](bugs/recovery/retained-piece-blocks-salvage.md)
 - [The salvage of a broken stripe never finished on a full cluster](bugs/recovery/salvage-needs-capacity.md)
 - [A recovery from a stopped survivor lost the tiles that were compacted after it stopped](bugs/recovery/stale-survivor-loses-compacted-tiles.md)
-- [Listings fail after a recovery has undone the delete of an indexed slide (open)](bugs/recovery/undone-delete-fails-listings.md)
+- [Listings failed after a recovery has undone the delete of an indexed slide](bugs/recovery/undone-delete-fails-listings.md)
 - [The health stays `unavailable` after a recovery has undone deletes](bugs/recovery/undone-deletes-keep-health-unavailable.md)
 - [The chunks of a shard that a recovery had undone were never freed](bugs/recovery/undone-shard-leaks-chunks.md)
 - [A recovery that undid a split freed the stripes into which the child had compacted](bugs/recovery/undone-split-frees-compacted-tiles.md)
@@ -659,7 +659,8 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`live_bytes` was negative after the period was set to 0](bugs/restore/negative-live-bytes.md)
 - [An outage was taken for a loss of tiles' details](bugs/restore/outage-taken-for-a-loss.md)
 - [`delete` removed a part of a slide at the end of its retention](bugs/restore/partial-delete-at-the-end-of-a-retention.md)
-- [A restore deleted a tile after a purge at level 3](bugs/restore/restore-after-a-purge-at-level-3.md)
+- [Content that was overwritten before a legal hold could never be restored](bugs/restore/release-frees-overwritten-content.md)
+- [A restore deleted a tile after a purge or a salvage at level 3](bugs/restore/restore-after-a-purge-at-level-3.md)
 - [After a purge, a restore deleted tiles that had existed](bugs/restore/restore-after-a-purge.md)
 - [A restore completed a slide that another writer had changed meanwhile](bugs/restore/restore-completed-a-concurrent-write.md)
 - [Retained tiles outlasted their period](bugs/restore/retained-tiles-outlast-their-period.md)

@@ -125,11 +125,11 @@ func checkRestoreCounts(counts client.RestoreCounts) error {
 func (c *restoreCommand) checkLevel3Purges(ctx context.Context, connection *client.Client) error {
 	searchContext, cancel := context.WithTimeout(ctx, purgeSearchTimeout)
 	defer cancel()
-	purges, err := auditlog.ListLevel3Purges(searchContext, connection, c.Bucket, c.AsOf.Time)
+	losses, err := auditlog.ListLevel3Losses(searchContext, connection, c.AsOf.Time)
 	if err != nil && !errors.Is(err, client.ErrDenied) {
 		fmt.Fprintf(os.Stderr, "note: the audit log cannot be searched for purges from before feature level 4: %v\n", err)
 	}
-	if err := purges.CheckRestore(ctx, connection, c.getSelection()); err != nil {
+	if err := auditlog.CheckLevel3Restore(ctx, connection, losses, c.Bucket, c.getSelection(), c.AsOf.Time); err != nil {
 		return fmt.Errorf("the restore of the prefix %q in the bucket %q is refused: %w", c.Prefix, c.Bucket, err)
 	}
 	return nil

@@ -244,7 +244,25 @@ func (w restorer) resolveStates(plan *restorePlan, pasts []tileindex.PastRecords
 		step.past = pasts[index].ResolveState(limits.findLimit(step.live.Key).UndatedThrough, plan.latestTime)
 		step.past.IsUnknown = step.past.IsUnknown || limits.mayLackVersion(step.live.Key)
 	}
+	if err := w.markUnrecordedPasts(plan); err != nil {
+		return err
+	}
 	return w.markUnreadableStates(plan)
+}
+
+// markUnrecordedPasts keeps plan from deleting a key whose past tile a purge or a salvage below feature level 4 may hide.
+func (w restorer) markUnrecordedPasts(plan *restorePlan) error {
+	isDelete := func(step restoreStep) bool { return step.getAction() == protocol.RestoreDelete }
+	if !slices.ContainsFunc(plan.steps, isDelete) {
+		return nil
+	}
+	losses, err := w.jobs.ListHistoryLosses(w.service.AuditLog, plan.asOf)
+	for index, step := range plan.steps {
+		if bucket, key := step.live.Key.Split(); isDelete(step) && losses.MayAffect(bucket, key, plan.asOf) {
+			plan.steps[index].past.IsUnknown = true
+		}
+	}
+	return err
 }
 
 // listFailedKeys returns the keys that cannot get their past state.

@@ -7,10 +7,22 @@ import (
 	"stripeseal/internal/base/tile"
 )
 
-// A legal hold stops the undelete period of its keys: whatever could be restored when it was set stays restorable.
+// A legal hold stops the undelete period of its keys: whatever could be restored when it was set stays restorable. The hold forbids a
+// restore that overwrites, so that lasts for one more period after its release.
 
 // maxHoldDelay bounds the time by which a change before a hold can be dated after LegalHold.SetAt.
 const maxHoldDelay = 24 * time.Hour
+
+// includeReleased returns the holds that keep versions. The result lacks the policies.
+func (h *LegalHolds) includeReleased() *LegalHolds {
+	if h == nil || h.withReleased == nil {
+		return h
+	}
+	return h.withReleased
+}
+
+// HasReleased reports whether a released hold still keeps versions.
+func (h *LegalHolds) HasReleased() bool { return h.includeReleased() != h }
 
 // getRestorableStart returns the Unix milliseconds from which the keys of hold have all their versions, or false if hold keeps none.
 func (h *LegalHolds) getRestorableStart(hold *LegalHold) (start int64, isKept bool) {
@@ -34,7 +46,7 @@ func (h *LegalHolds) FindKeyRestorableStart(bucket, key string) (start int64, is
 
 // findEarliestStart examines the holds whose Prefix starts name.
 func (h *LegalHolds) findEarliestStart(bucket, name string, isCovered func(held tile.Selection) bool) (start int64, isFound bool) {
-	all := h.List()
+	all := h.includeReleased().List()
 	for length := range len(name) + 1 {
 		index, _ := slices.BinarySearchFunc(all, LegalHold{Bucket: bucket, Prefix: name[:length]}, CompareLegalHolds)
 		for ; index < len(all) && all[index].Bucket == bucket && all[index].Prefix == name[:length]; index++ {
@@ -50,7 +62,7 @@ func (h *LegalHolds) findEarliestStart(bucket, name string, isCovered func(held 
 // KeepsVersions reports whether a hold keeps the versions of a key from firstKey through lastKey, whose change was up to the Unix
 // milliseconds latestAt.
 func (h *LegalHolds) KeepsVersions(bucket, firstKey, lastKey string, latestAt int64) bool {
-	containing, next := h.findNeighbors(bucket, firstKey)
+	containing, next := h.includeReleased().findNeighbors(bucket, firstKey)
 	policy := h.GetPolicy(bucket)
 	return (containing != nil || next != nil && next.start <= lastKey) && policy.UndeletePeriod > 0 && latestAt >= policy.UndeleteEnabledAt
 }
@@ -58,7 +70,7 @@ func (h *LegalHolds) KeepsVersions(bucket, firstKey, lastKey string, latestAt in
 // KeepsRestoreLimit reports whether the restore of a held key may need the limit of a purge or a salvage, whose times are up to the
 // Unix milliseconds latestAt. A limit has only hashes of its keys, so each hold of bucket counts.
 func (h *LegalHolds) KeepsRestoreLimit(bucket string, latestAt int64) bool {
-	return slices.ContainsFunc(h.List(), func(hold LegalHold) bool {
+	return slices.ContainsFunc(h.includeReleased().List(), func(hold LegalHold) bool {
 		start, isKept := h.getRestorableStart(&hold)
 		return isKept && hold.Bucket == bucket && latestAt >= start && latestAt <= hold.SetAt.Add(maxHoldDelay).UnixMilli()
 	})

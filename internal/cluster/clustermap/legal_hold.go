@@ -28,6 +28,9 @@ type LegalHold struct {
 	Version uint64    `json:"version,omitempty"`
 	// RestorableFrom, unless 0, is the earliest Unix milliseconds to which the keys could be restored when the hold was set. It needs Level4.
 	RestorableFrom int64 `json:"restorable_from,omitempty"`
+	// ReleasedAt is 0 for a hold in force. Otherwise it is the Unix milliseconds from which the undelete period of the hold's versions
+	// runs again. Such a record only keeps versions. It needs Level4.
+	ReleasedAt int64 `json:"released_at,omitempty"`
 }
 
 // Expand returns the held keys as single keys and key prefixes.
@@ -87,10 +90,22 @@ type LegalHolds struct {
 	spans map[string][]heldSpan
 	// policies has the buckets with a DeletionPolicy. A change of one raises version too.
 	policies map[string]DeletionPolicy
+	// withReleased also has the holds with a ReleasedAt. It is nil if there are none.
+	withReleased *LegalHolds
 }
 
-// NewLegalHolds takes ownership of holds. version is that of the map in which they last changed.
+// NewLegalHolds takes ownership of holds, which may include released ones. version is that of the map in which they last changed.
 func NewLegalHolds(version uint64, holds []LegalHold) *LegalHolds {
+	isReleased := func(hold LegalHold) bool { return hold.ReleasedAt != 0 }
+	if !slices.ContainsFunc(holds, isReleased) {
+		return indexHolds(version, holds)
+	}
+	inForce := indexHolds(version, slices.DeleteFunc(slices.Clone(holds), isReleased))
+	inForce.withReleased = indexHolds(version, holds)
+	return inForce
+}
+
+func indexHolds(version uint64, holds []LegalHold) *LegalHolds {
 	slices.SortFunc(holds, CompareLegalHolds)
 	spans := map[string][]heldSpan{}
 	for index := range holds {

@@ -34,3 +34,14 @@ func (m *Map) RequireLevel(level Level, feature string) error {
 	}
 	return nil
 }
+
+// OpenLevel3End is the Settings.Level3End whose time is not known yet. It is in the year 9999.
+const OpenLevel3End = 253_400_000_000_000
+
+// GetLevel3End returns Unix milliseconds after which no node has worked below Level4. It is 0 in a cluster that has started at Level4.
+func (s Settings) GetLevel3End() int64 {
+	if s.GetLevel() < Level4 {
+		return OpenLevel3End
+	}
+	return s.Level3End
+}

@@ -120,6 +120,8 @@ type Settings struct {
 	// Level is the feature level in force; see GetLevel.
 	Level     Level     `json:"level,omitempty"`
 	Rebalance Rebalance `json:"rebalance,omitzero"`
+	// Level3End is 0 unless the level was raised to Level4; see GetLevel3End.
+	Level3End int64 `json:"level3_end,omitempty"`
 }
 
 // DefaultSlideIndexDelay outlasts the upload of a slide, and the checks and corrections that follow it.

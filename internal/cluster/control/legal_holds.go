@@ -72,19 +72,44 @@ func planLegalHolds(current *state, request *protocol.BucketRequest, now time.Ti
 		switch isSet := request.Action == protocol.BucketSetLegalHolds; {
 		case isSet && !exists:
 			holds = slices.Insert(holds, position, hold)
+		case isSet && holds[position].ReleasedAt != 0:
+			holds[position] = hold
 		case isSet:
 			holds[position].Version, holds[position].RestorableFrom = hold.Version, hold.RestorableFrom
-		case !exists:
+		case !exists || holds[position].ReleasedAt != 0:
 			return nil, newInvalidError("there is no legal hold %s", hold.Describe())
 		case holds[position].Version > request.KnownVersion:
 			// The release may be a delayed request whose sender has given up.
 			return nil, newInvalidError("the legal hold %s has been set since the release began", hold.Describe())
+		case holds[position].RestorableFrom != 0 && hold.RestorableFrom != 0:
+			released := &holds[position]
+			released.Reason, released.SetBy, released.ReleasedAt = "", "", now.UnixMilli()
 		default:
 			holds = slices.Delete(holds, position, position+1)
 		}
 		changed[index] = holds
 	}
-	return planHoldPages(current, changed)
+	return planHoldPages(current, changed, request.Action == protocol.BucketSetLegalHolds)
+}
+
+// planReleasedHoldExpiry removes the released holds of one page whose undelete period has ended, which lets their versions expire.
+func (l *leader) planReleasedHoldExpiry(current *state) (command, error) {
+	if !current.LegalHolds.HasReleased() {
+		return command{}, nil
+	}
+	// After an error, only the holds of buckets without a period expire.
+	now, _ := l.group.agent.clock.ReadExpiryTime(0, 0)
+	isExpired := func(hold clustermap.LegalHold) bool {
+		policy := current.Buckets[hold.Bucket].Policy
+		return hold.ReleasedAt != 0 && !policy.IsRetained(hold.ReleasedAt, now.GetCutoff(policy.UndeletePeriod))
+	}
+	for index := range current.bucketPages {
+		if holds := current.bucketPages[index].LegalHolds.Holds; slices.ContainsFunc(holds, isExpired) {
+			changes, err := planHoldPages(current, map[int][]clustermap.LegalHold{index: slices.DeleteFunc(slices.Clone(holds), isExpired)}, false)
+			return command{Delta: changes}, err
+		}
+	}
+	return command{}, nil
 }
 
 // findRestorableFrom returns the clustermap.LegalHold.RestorableFrom of a hold that is set at now.
@@ -100,8 +125,8 @@ func findRestorableFrom(current *state, hold *clustermap.LegalHold, now time.Tim
 	return max(start, 1)
 }
 
-// planHoldPages replaces the holds of the pages in changed.
-func planHoldPages(current *state, changed map[int][]clustermap.LegalHold) (*delta, error) {
+// planHoldPages replaces the holds of the pages in changed. isSet applies maxLegalHoldsSize.
+func planHoldPages(current *state, changed map[int][]clustermap.LegalHold, isSet bool) (*delta, error) {
 	// A client takes the buckets of a changed page from that page, so those of feature level 1 must move there.
 	changes, err := planBucketRecords(current, nil)
 	if err != nil {
@@ -126,7 +151,7 @@ func planHoldPages(current *state, changed map[int][]clustermap.LegalHold) (*del
 		size += current.bucketPages[index].LegalHolds.Size
 	}
 	switch {
-	case growth > 0 && size > maxLegalHoldsSize:
+	case isSet && growth > 0 && size > maxLegalHoldsSize:
 		return nil, newInvalidError("legal holds would take %d bytes, above the limit of %d", size, maxLegalHoldsSize)
 	case changedSize > maxChangedLegalHoldsSize:
 		return nil, newInvalidError("the change would rewrite %d bytes of legal holds, above the limit of %d; change fewer at once", changedSize, maxChangedLegalHoldsSize)
@@ -147,7 +172,8 @@ func (s *state) indexLegalHolds() {
 	for index := range s.bucketPages {
 		holds = append(holds, s.bucketPages[index].LegalHolds.Holds...)
 	}
-	s.LegalHolds, s.LegalHoldCount = clustermap.NewLegalHolds(version, holds).WithPolicies(s.Buckets), len(holds)
+	s.LegalHolds = clustermap.NewLegalHolds(version, holds).WithPolicies(s.Buckets)
+	s.LegalHoldCount = len(s.LegalHolds.List())
 }
 
 func (a *Agent) handleLegalHoldListing(accessKey string, request protocol.ListLegalHoldsRequest) (response protocol.MapResponse) {

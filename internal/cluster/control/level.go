@@ -180,7 +180,21 @@ func planLevelChange(current, pinned *state, level clustermap.Level) (*delta, er
 }
 
 func (d *delta) setLevel(level clustermap.Level) {
+	if level >= clustermap.Level4 {
+		d.Settings.Level3End = d.Settings.GetLevel3End()
+	}
 	d.Format, d.Settings.Level, d.changesSettings = level, level, true
+}
+
+// planLevel3End dates the step to level 4. Nodes may serve with the previous map until their leases expire.
+func (l *leader) planLevel3End(current *state) (command, error) {
+	now, isAgreed := l.group.agent.clock.Read()
+	if current.Settings.Level3End != clustermap.OpenLevel3End || !isAgreed {
+		return command{}, nil
+	}
+	changes := current.newDelta()
+	changes.Settings.Level3End, changes.changesSettings = now.Timestamp.Add(LeaseExpiryTime).UnixMilli(), true
+	return command{Delta: changes}, nil
 }
 
 // commitRaisedLevel stores the level of a map that state.apply has raised to clustermap.MinLevel.

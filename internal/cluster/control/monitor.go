@@ -130,6 +130,12 @@ func (l *leader) runMonitor() {
 			err = l.commit(l.planTimeSave)
 		}
 		if err == nil {
+			err = l.commit(l.planLevel3End)
+		}
+		if err == nil {
+			err = l.commit(l.planReleasedHoldExpiry)
+		}
+		if err == nil {
 			err = l.commit(planBuckets)
 		}
 		if err == nil {

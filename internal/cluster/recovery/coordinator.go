@@ -101,7 +101,7 @@ func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(access
 				event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionRecover, Outcome: control.ClassifyAct(err)}
 				var arguments any = request
 				if salvage, isSalvage := arguments.(salvageRequest); isSalvage {
-					arguments = map[string]int{"salvage_key_count": len(salvage.Keys)} // No purge would find the keys there.
+					arguments = map[string]int{audit.SalvageArgument: len(salvage.Keys)} // No purge would find the keys there.
 				}
 				s.Audit.AddAct(event, arguments)
 			}

@@ -3,74 +3,99 @@ package auditlog
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
-	"slices"
+	"strings"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/transport/protocol"
 )
 
-// Before feature level 4, a purge leaves no restore limit, so the shards take a key whose versions it has erased for a
-// new one. Only the audit log records such a purge.
+// Before feature level 4, a purge or a salvage leaves no restore limit, so a key that it has affected looks like a
+// new one. Only the audit log records those acts.
 
-const actionFinalizeUpgrade audit.Action = "finalize_upgrade"
+// historyWaitTimeout bounds the wait of one request for a search of the log.
+const historyWaitTimeout = 2 * time.Second
 
-type level3Purge struct {
-	selection client.Selection
-	startedAt time.Time
-}
-
-// Level3Purges is the purges of a bucket between some time and feature level 4.
-type Level3Purges struct {
-	bucket string
-	asOf   time.Time
-	purges []level3Purge
-}
-
-// ListLevel3Purges returns those from asOf on. With an error, it returns the ones that it has found.
-func ListLevel3Purges(ctx context.Context, connection *client.Client, bucket string, asOf time.Time) (Level3Purges, error) {
-	found := Level3Purges{bucket: bucket, asOf: asOf}
-	clusterMap, err := connection.FetchMap(ctx)
-	if err != nil {
-		return found, err
+// listHistoryLosses returns the purges and salvages from since until feature level 4. With an error, it returns the ones that it has found.
+func listHistoryLosses(ctx context.Context, connection *client.Client, settings clustermap.Settings, since time.Time) (losses audit.HistoryLosses, _ error) {
+	filter := Filter{
+		Since: since, Until: time.UnixMilli(settings.GetLevel3End()),
+		Actions: []audit.Action{audit.ActionPurge, audit.ActionRecover}, Outcomes: []audit.Outcome{audit.OutcomeOK, audit.OutcomeUnknown},
 	}
-	var finalizedAt time.Time
-	filter := Filter{Since: asOf, Actions: []audit.Action{audit.ActionPurge, actionFinalizeUpgrade}, Outcomes: []audit.Outcome{audit.OutcomeOK, audit.OutcomeUnknown}}
-	err = Query(ctx, connection, filter, func(record *audit.Record) error {
-		var arguments struct {
-			Level clustermap.Level `json:"level"`
-		}
-		if record.Action == audit.ActionPurge && record.Bucket == bucket {
+	err := Query(ctx, connection, filter, func(record *audit.Record) error {
+		if record.Action == audit.ActionPurge {
 			selection := client.Selection{Prefix: record.Slide, IsPartial: !isOfWholeName(record) || record.IsPurged()}
-			found.purges = append(found.purges, level3Purge{selection, record.FirstAt})
-		} else if record.Action == actionFinalizeUpgrade && json.Unmarshal([]byte(record.Detail), &arguments) == nil && arguments.Level == clustermap.Level4 {
-			finalizedAt = record.LastAt
+			losses = append(losses, audit.HistoryLoss{Bucket: record.Bucket, Selection: selection, At: record.LastAt.UnixMilli()})
+		} else if record.Action == audit.ActionRecover && strings.Contains(record.Detail, audit.SalvageArgument) {
+			losses = append(losses, audit.NewTotalHistoryLoss(record.LastAt.UnixMilli()))
 		}
 		return nil
 	})
-	if clusterMap.HasLevel(clustermap.Level4) {
-		found.purges = slices.DeleteFunc(found.purges, func(purge level3Purge) bool { return purge.startedAt.After(finalizedAt) })
-	}
-	return found, err
+	return losses, err
 }
 
-// CheckRestore returns an error if the restore of selection would delete a key whose past tile one of the purges may have erased.
-func (p Level3Purges) CheckRestore(ctx context.Context, connection *client.Client, selection client.Selection) error {
-	if len(p.purges) == 0 {
+// historySearch is one call of listHistoryLosses, whose result the shards of a node share.
+type historySearch struct {
+	since     time.Time
+	startedAt time.Duration
+	finished  sched.Event
+	losses    audit.HistoryLosses
+	err       error
+}
+
+// ListHistoryLosses returns the purges and salvages from since until feature level 4, by a search that has started at the monotonic
+// time notBefore or later. If the log may lack some because it is unreadable or has expired, the result covers every key.
+func (w *Writer) ListHistoryLosses(since time.Time, notBefore time.Duration) (audit.HistoryLosses, error) {
+	settings := w.GetMap().Settings
+	totalLoss := audit.HistoryLosses{audit.NewTotalHistoryLoss(settings.GetLevel3End())}
+	if w.GetTime().Sub(since) >= settings.GetAuditRetention() {
+		return totalLoss, nil
+	}
+	isSufficient := func(search *historySearch) bool { return !search.since.After(since) && search.startedAt >= notBefore }
+	w.mutex.Lock()
+	search := w.historySearch
+	if search == nil || search.finished.IsSet() && (!isSufficient(search) || search.err != nil) {
+		search = &historySearch{since: since, startedAt: w.Scheduler.Now()}
+		w.historySearch = search
+		w.Scheduler.Go(func() {
+			defer search.finished.Set()
+			search.losses, search.err = listHistoryLosses(context.Background(), w.Client, settings, since)
+		})
+	}
+	w.mutex.Unlock()
+	if !search.finished.Wait(context.Background(), w.Scheduler, historyWaitTimeout) || !isSufficient(search) {
+		return nil, protocol.NewError(protocol.StatusUnavailable, "the audit log is still being searched for purges from before feature level 4")
+	} else if search.err != nil {
+		return totalLoss, nil //nolint:nilerr // The restore reports the keys that it cannot delete.
+	}
+	return search.losses, nil
+}
+
+// ListLevel3Losses returns the purges and salvages from since on, while a leader may be of version 3. Such a leader does not search
+// the log itself. With an error, it returns the ones that it has found.
+func ListLevel3Losses(ctx context.Context, connection *client.Client, since time.Time) (audit.HistoryLosses, error) {
+	clusterMap, err := connection.FetchMap(ctx)
+	if err != nil || clusterMap.HasLevel(clustermap.Level4) {
+		return nil, err
+	}
+	return listHistoryLosses(ctx, connection, clusterMap.Settings, since)
+}
+
+// CheckLevel3Restore returns an error if the restore of selection would delete a key whose tile at asOf one of losses may hide.
+func CheckLevel3Restore(
+	ctx context.Context, connection *client.Client, losses audit.HistoryLosses, bucket string, selection client.Selection, asOf time.Time,
+) error {
+	if len(losses) == 0 {
 		return nil
 	}
 	var refusal error
-	_, err := connection.PlanRestore(ctx, p.bucket, selection, p.asOf, func(change client.RestoreChange) {
-		for _, purge := range p.purges {
-			if refusal == nil && change.Action == protocol.RestoreDelete && purge.selection.Contains(change.Key) {
-				refusal = fmt.Errorf("it would delete %q, whose past tile the purge of %q at %s may have erased, before feature level 4; "+
-					"choose a later time or another prefix, or first delete those keys yourself",
-					change.Key, purge.selection.Prefix, purge.startedAt.UTC().Format(time.RFC3339Nano))
-			}
+	_, err := connection.PlanRestore(ctx, bucket, selection, asOf, func(change client.RestoreChange) {
+		if refusal == nil && change.Action == protocol.RestoreDelete && losses.MayAffect(bucket, change.Key, asOf.UnixMilli()) {
+			refusal = fmt.Errorf("a node of version 3 would delete %q, whose past tile a later purge or salvage may hide; upgrade all nodes", change.Key)
 		}
 	})
 	return cmp.Or(refusal, err)

@@ -66,6 +66,8 @@ type Writer struct {
 	// failure is the error of the last attempt to store batches, or nil.
 	failure       error
 	flushedPurges []protocol.RequestID
+	// historySearch is the last one, or nil.
+	historySearch *historySearch
 }
 
 type queuedBatch struct {

@@ -183,7 +183,7 @@ func (c *Checkpointer) observe(clusterMap *clustermap.Map, status state.Checkpoi
 		Now: c.term.Now(), Activity: status.Activity, TrafficBytes: 2*totals.LogicalWritten - totals.LiveBytes,
 		KeyLogSize: c.state.GetKeyLog().GetSize(), FreeDelay: min(clusterMap.Settings.ReclaimTime/freeDelayDivisor, maxFreeWait),
 	}
-	observation.VacatedIndex = max(status.VacatedIndex, status.OverwrittenIndex)
+	observation.VacatedIndex = max(status.VacatedIndex, status.OverwrittenIndex, c.retention.getEmptiedTableIndex())
 	if c.mapWaitingSince != 0 {
 		observation.MapLag = observation.Now - c.mapWaitingSince
 	}

@@ -43,6 +43,7 @@ func (r *Reclaimer) scheduleFree(clusterMap *clustermap.Map) {
 	if !r.runner.canStart(jobFree) {
 		return
 	}
+	r.retention.noteEmptiedTables()
 	now := r.term.Now()
 	dead := state.SelectSegments(r.state.GetSegments().VisitResident, func(candidate *state.Segment) bool {
 		if !r.retention.mayFreeSegment(candidate, clusterMap) || !r.locks.isIdle(candidate) {

@@ -1,15 +1,19 @@
 package jobs
 
 import (
+	"time"
+
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/transport/protocol"
 )
 
-// AuditLog is the part of *auditlog.Writer that a purge uses.
+// AuditLog is the part of *auditlog.Writer that purges and restores use.
 type AuditLog interface {
 	FlushForPurge(id protocol.RequestID) (pending []clustermap.NodeID)
 	Redact(keys tile.Range, request *protocol.PurgeRequest) error
+	ListHistoryLosses(since time.Time, notBefore time.Duration) (audit.HistoryLosses, error)
 }
 
 // redactAuditLog removes the purged names from this shard's part of the log, and returns the nodes that may

@@ -7,6 +7,7 @@ import (
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/transport/protocol"
@@ -24,6 +25,14 @@ type purgeLimits struct {
 // raiseLimits precedes the removal of the versions with keys.
 func (l *purgeLimits) raiseLimits(keys []tile.RoutingKey) error {
 	if !l.term.Maps.GetMap().HasLevel(clustermap.Level4) {
+		var previous tile.Selection
+		for index, key := range keys {
+			_, name := key.GetTileKey().Split()
+			if selection, _ := findPurgeSelection(l.request, name); index == 0 || selection != previous {
+				l.addHistoryLoss(audit.HistoryLoss{Bucket: l.request.Bucket, Selection: selection})
+				previous = selection
+			}
+		}
 		return nil
 	}
 	versions, err := l.Details.ReadRecords(keys)
@@ -83,6 +92,7 @@ func (j *Set) LimitSalvagedTiles(records []*tileindex.Record) error {
 		}
 	}
 	if !j.term.Maps.GetMap().HasLevel(clustermap.Level4) {
+		j.addHistoryLoss(audit.NewTotalHistoryLoss(0))
 		return nil
 	}
 	return j.commitRestoreLimits(operation)

@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -16,10 +17,13 @@ import (
 // areFreesSuspended need the runner's lock. See journal/decisions/space-rule.md.
 type retention struct {
 	term     *leadership.Term
+	runner   *runner
 	locks    *segmentLocks
 	adoption *adoptionState
 	// pinned is the segments that a running split has sent to a child.
 	pinned map[chunkstore.SegmentID]struct{}
+	// emptiedTables has, for each listing table without a page, a log index that is not before the delete of its last one.
+	emptiedTables map[chunkstore.SegmentID]uint64
 	// reportedMap is the last cluster map that had no unreported recovery.
 	reportedMap atomic.Pointer[clustermap.Map]
 }
@@ -37,7 +41,37 @@ func (r *retention) isNeeded(candidate *state.Segment) bool {
 
 // needsRedundancy reports whether a read or a recovery may use candidate.
 func (r *retention) needsRedundancy(candidate *state.Segment) bool {
-	return candidate.IsReferenced() || r.isKeptForCheckpoint(candidate)
+	return candidate.IsReferenced() || r.isKeptForCheckpoint(candidate) || r.isTableKeptForCheckpoint(candidate)
+}
+
+// isTableKeptForCheckpoint reports whether the last checkpoint may have blocks of candidate, an unreferenced listing table. Without it,
+// a recovery that undoes their delete could list no range with their keys. A table is small, so the run that it waits for
+// stays within the write budget. A purge does not wait.
+func (r *retention) isTableKeptForCheckpoint(candidate *state.Segment) bool {
+	if !candidate.Layout.ID.IsListingTable() || r.runner.countRunning(jobPurge) > 0 {
+		return false
+	}
+	index, isNoted := r.emptiedTables[candidate.Layout.ID]
+	return !isNoted || index > r.getCheckpointedIndex()
+}
+
+// noteEmptiedTables updates emptiedTables. It needs the runner's exclusive lock.
+func (r *retention) noteEmptiedTables() {
+	emptied := map[chunkstore.SegmentID]uint64{}
+	for candidate := range r.term.State.GetSegments().VisitResident {
+		if id := candidate.Layout.ID; id.IsListingTable() && !candidate.IsReferenced() {
+			emptied[id] = cmp.Or(r.emptiedTables[id], r.term.State.GetCheckpointStatus().UrgentIndex)
+		}
+	}
+	r.emptiedTables = emptied
+}
+
+// getEmptiedTableIndex returns the log index that a checkpoint must cover before all emptied listing tables are freed, or 0.
+func (r *retention) getEmptiedTableIndex() (last uint64) {
+	for _, index := range r.emptiedTables {
+		last = max(last, index)
+	}
+	return last
 }
 
 // isKeptForCheckpoint reports whether tiles of candidate were moved or overwritten after the last checkpoint. A

@@ -61,6 +61,29 @@ func TestHoldKeepsTheTilesThatWereDeletedBeforeIt(t *testing.T) {
 	})
 }
 
+// No restore may replace the held tiles, so only one after the release can return their earlier content.
+func TestOverwriteBeforeAHoldIsUndoneAfterItsRelease(t *testing.T) {
+	runWithUndeletePeriod(t, 1, heldUndeletePeriod, 0, func(h *slideHistory) {
+		owner, hold := h.sender.client, newLegalHold(h.name)
+		h.putSmallTiles("", 20)
+		intact := h.getLastSnapshot()
+		h.putSmallTiles("", 20)
+		for range 2 {
+			h.Require(owner.SetLegalHolds(background, undeleteBucket, hold))
+			h.waitBeyondThePeriod()
+			if counts, err := owner.Restore(background, undeleteBucket, client.Selection{Prefix: h.name}, intact.takenAt); err != nil || counts.DeniedCount != 20 {
+				h.Fatalf("the restore under the hold has the counts %+v and the error %v, expected 20 denials", counts, err)
+			}
+			h.Require(owner.ReleaseLegalHolds(background, undeleteBucket, hold))
+			if err := owner.ReleaseLegalHolds(background, undeleteBucket, hold); !errors.Is(err, client.ErrInvalid) || h.GetStatus().LegalHoldCount != 0 {
+				h.Fatalf("the second release returned %v, expected ErrInvalid and no hold", err)
+			}
+			h.Sleep(heldUndeletePeriod * 2 / 3)
+		}
+		h.requireRestore(intact, &client.RestoreCounts{RestoredCount: 20})
+	})
+}
+
 func TestHeldVersionsExpireAfterTheRelease(t *testing.T) {
 	runWithUndeletePeriod(t, 1, heldUndeletePeriod, 0, func(h *slideHistory) {
 		h.putIndexedSlide(200)
@@ -70,7 +93,7 @@ func TestHeldVersionsExpireAfterTheRelease(t *testing.T) {
 		h.Require(h.sender.client.SetLegalHolds(background, undeleteBucket, hold))
 		h.waitBeyondThePeriod()
 		h.Require(h.sender.client.ReleaseLegalHolds(background, undeleteBucket, hold))
-		h.Sleep(h.GetStatus().Settings.ReclaimTime)
+		h.Sleep(heldUndeletePeriod + h.GetStatus().Settings.ReclaimTime)
 		h.requireRetainedCount(0)
 		h.Require(h.sender.client.SetLegalHolds(background, undeleteBucket, hold))
 		h.requireRefusedRestore(client.Selection{Prefix: h.name}, intact.takenAt)

@@ -13,8 +13,10 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/monitoring/auditlog"
 	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/node"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/testing/knownbug"
@@ -86,19 +88,26 @@ func TestUnmountedDisksLoseNoTileOrVersion(t *testing.T) {
 	})
 }
 
+// salvageMixedSlide is indexMixedSlide, followed by the loss of the listing table and a salvage.
+func (h *slideHistory) salvageMixedSlide() slideSnapshot {
+	intact := h.indexMixedSlide()
+	(&indexedSlide{trial: h.trial}).destroySegments(chunkstore.SegmentID.IsListingTable)
+	h.Sleep(2 * time.Minute)
+	h.Require(getError((&recoveryScenario{Cluster: h.Cluster}).newCommand(nil).SalvageTiles(background)))
+	return intact
+}
+
+func (h *slideHistory) requireUnchangedTilesAfterRestore(intact slideSnapshot) {
+	counts, err := h.sender.client.Restore(background, undeleteBucket, client.Selection{}, intact.takenAt)
+	h.Require(err)
+	keys := slices.Sorted(maps.Keys(intact.tiles))
+	if err := findResultError(h.sender.client.HeadBatch(background, undeleteBucket, keys)); err != nil || counts.UnknownCount == 0 {
+		h.Fatalf("after a restore with the counts %+v, an unchanged tile has the error %v", counts, err)
+	}
+}
+
 func TestRestoreAfterASalvageDeletesNoUnchangedTile(t *testing.T) {
-	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
-		intact := h.indexMixedSlide()
-		(&indexedSlide{trial: h.trial}).destroySegments(chunkstore.SegmentID.IsListingTable)
-		h.Sleep(2 * time.Minute)
-		h.Require(getError((&recoveryScenario{Cluster: h.Cluster}).newCommand(nil).SalvageTiles(background)))
-		counts, err := h.sender.client.Restore(background, undeleteBucket, client.Selection{}, intact.takenAt)
-		h.Require(err)
-		keys := slices.Sorted(maps.Keys(intact.tiles))
-		if err := findResultError(h.sender.client.HeadBatch(background, undeleteBucket, keys)); err != nil || counts.UnknownCount == 0 {
-			h.Fatalf("after a restore with the counts %+v, an unchanged tile has the error %v", counts, err)
-		}
-	})
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) { h.requireUnchangedTilesAfterRestore(h.salvageMixedSlide()) })
 }
 
 func TestRestoreAfterAPurgeDeletesNoKeyThatHadATile(t *testing.T) {
@@ -133,56 +142,65 @@ func TestRestoreAfterAPurgeDeletesNoKeyThatHadATile(t *testing.T) {
 	})
 }
 
-func TestAuditLogRefusesARestoreAfterAPurgeAtLevel3(t *testing.T) {
+// runAtLevel3 passes a client whose acts the audit log records, and that cannot read the log.
+func runAtLevel3(t *testing.T, run func(h *slideHistory, operator *client.Client)) {
 	t.Parallel()
-	runTrial(t, simcluster.Options{NodeCount: 5, Settings: clustermap.Settings{Level: clustermap.Level3}, Configure: enableAudit}, func(r *trial) {
+	configure := func(config *node.Config) {
+		enableAudit(config)
+		config.SlideIndex.IsUnbudgeted = true
+	}
+	runTrial(t, simcluster.Options{NodeCount: 5, Settings: clustermap.Settings{Level: clustermap.Level3}, Configure: configure}, func(r *trial) {
 		r.Require(r.observer.client.CreateBucket(background, undeleteBucket))
 		r.setUndeletePeriod(time.Hour)
-		h, operator := r.newSlideHistory(r.observer, "case-1", time.Hour), r.dialWithVerbs("OPERATOR", clustermap.VerbAdmin, clustermap.VerbRead, clustermap.VerbDelete)
-		h.putKeys("case-1/0", "case-2/0")
-		intact := h.recordTime()
-		h.putKeys("case-1/0", "case-2/0", "case-10/0")
-		h.Require(getError(operator.PurgeName(background, undeleteBucket, "case-1")))
-		purged := h.recordTime()
-		h.putKeys("case-1/1")
-		requireRefusal := func(prefix string, asOf time.Time, expected bool) {
-			r.T.Helper()
-			purges, err := auditlog.ListLevel3Purges(background, r.observer.client, undeleteBucket, asOf)
-			r.Require(err)
-			if err := purges.CheckRestore(background, operator, client.Selection{Prefix: prefix}); err != nil != expected || expected && !strings.Contains(err.Error(), "would delete") {
-				r.Fatalf("the check of the prefix %q returned %v, expected a refusal: %t", prefix, err, expected)
-			}
-		}
-		for range 2 {
-			requireRefusal("", intact, true)
-			requireRefusal("case-1", intact, true)
-			requireRefusal("case-10", intact, false)
-			requireRefusal("case-2", intact, false)
-			requireRefusal("", purged, false)
-			if !r.findNewestMap().HasLevel(clustermap.Level4) {
-				r.Require(getError(r.Administer(control.AdminRequest{Action: control.FinalizeUpgrade, Level: clustermap.Level4})))
-				r.Sleep(5 * time.Second)
-				// A purge at level 4 refuses nothing.
-				h.Require(getError(operator.PurgeName(background, undeleteBucket, "case-10")))
-			}
-		}
+		run(r.newSlideHistory(r.observer, "case-1", time.Hour), r.dialWithVerbs("OPERATOR", clustermap.VerbAdmin, clustermap.VerbRead, clustermap.VerbDelete))
 	})
 }
 
-// A Go client does not search the audit log.
-func TestKnownBugRestoreAfterAPurgeAtLevel3DeletesATile(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "deleted a key that had a tile", func(t *testing.T) {
-		runTrial(t, simcluster.Options{NodeCount: 5, Settings: clustermap.Settings{Level: clustermap.Level3}}, func(r *trial) {
-			r.Require(r.observer.client.CreateBucket(background, undeleteBucket))
-			r.setUndeletePeriod(time.Hour)
-			h := r.newSlideHistory(r.observer, "case-1", time.Hour)
-			h.putSmallTiles("", 1)
-			intact := h.getLastSnapshot()
-			h.putSmallTiles("", 1)
-			h.Require(getError(h.sender.client.PurgeName(background, undeleteBucket, h.name)))
-			h.requireNoDelete(intact)
+// checkAcrossUpgrade calls check in the same terms, in later ones, and at level 4.
+func (h *slideHistory) checkAcrossUpgrade(check func()) {
+	check()
+	h.restartWithClockOffset(0)
+	check()
+	h.Require(getError(h.Administer(control.AdminRequest{Action: control.FinalizeUpgrade, Level: clustermap.Level4})))
+	h.Sleep(2 * control.LeaseExpiryTime)
+	h.restartWithClockOffset(0)
+	check()
+}
+
+func TestRestoreAfterAPurgeAtLevel3DeletesNoKeyThatHadATile(t *testing.T) {
+	runAtLevel3(t, func(h *slideHistory, operator *client.Client) {
+		h.putKeys("case-1/0", "case-2/0")
+		intact := h.recordTime()
+		h.putKeys("case-1/0", "case-2/0", "case-10/0")
+		requirePlan := func(asOf time.Time, expected client.RestoreCounts) {
+			h.T.Helper()
+			if counts, err := operator.PlanRestore(background, undeleteBucket, client.Selection{}, asOf, func(client.RestoreChange) {}); err != nil || counts != expected {
+				h.Fatalf("the plan has the counts %+v and the error %v, expected %+v", counts, err, expected)
+			}
+		}
+		requirePlan(intact, client.RestoreCounts{RestoredCount: 2, DeletedCount: 1})
+		h.Require(getError(operator.PurgeName(background, undeleteBucket, "case-1")))
+		purged := h.recordTime()
+		h.putKeys("case-1/1")
+		// A leader of version 3 would plan the delete that this loss covers.
+		losses := audit.HistoryLosses{{Selection: client.Selection{Prefix: "case-10"}, At: purged.UnixMilli()}}
+		if err := auditlog.CheckLevel3Restore(background, operator, losses, undeleteBucket, client.Selection{}, intact); err == nil {
+			h.Fatalf("the check of the command has accepted the delete of a key that %+v covers", losses)
+		}
+		if losses, err := auditlog.ListLevel3Losses(background, h.sender.client, intact); err != nil || !losses.MayAffect(undeleteBucket, "case-1/0", intact.UnixMilli()) {
+			h.Fatalf("the command finds the losses %+v and the error %v, expected the purge", losses, err)
+		}
+		h.checkAcrossUpgrade(func() {
+			requirePlan(intact, client.RestoreCounts{RestoredCount: 1, DeletedCount: 1, UnknownCount: 2})
+			requirePlan(purged, client.RestoreCounts{DeletedCount: 1})
 		})
+	})
+}
+
+func TestRestoreAfterASalvageAtLevel3DeletesNoUnchangedTile(t *testing.T) {
+	runAtLevel3(t, func(h *slideHistory, _ *client.Client) {
+		intact := h.salvageMixedSlide()
+		h.checkAcrossUpgrade(func() { h.requireUnchangedTilesAfterRestore(intact) })
 	})
 }
 

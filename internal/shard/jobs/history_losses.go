@@ -1,0 +1,37 @@
+package jobs
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"stripeseal/internal/monitoring/audit"
+)
+
+// termHistoryLosses has the audit.HistoryLosses of one term, which the audit log may not have stored yet.
+type termHistoryLosses struct {
+	mutex  sync.Mutex
+	losses audit.HistoryLosses
+}
+
+// addHistoryLoss takes the place of a state.RestoreLimit below feature level 4. It sets the time of loss.
+func (e *environment) addHistoryLoss(loss audit.HistoryLoss) {
+	now, _ := e.term.Clock.Read()
+	loss.At = now.Timestamp.UnixMilli()
+	own := &e.historyLosses
+	own.mutex.Lock()
+	defer own.mutex.Unlock()
+	own.losses = append(slices.DeleteFunc(own.losses, func(earlier audit.HistoryLoss) bool {
+		return earlier.Bucket == loss.Bucket && earlier.Selection == loss.Selection && earlier.At <= loss.At
+	}), loss)
+}
+
+// ListHistoryLosses includes all that have affected the shard from the Unix milliseconds asOf on. auditLog may be nil.
+func (j *Set) ListHistoryLosses(auditLog AuditLog, asOf int64) (losses audit.HistoryLosses, err error) {
+	if auditLog != nil && asOf <= j.term.Maps.GetMap().Settings.GetLevel3End() {
+		losses, err = auditLog.ListHistoryLosses(time.UnixMilli(asOf), j.term.GetStartedAt())
+	}
+	j.historyLosses.mutex.Lock()
+	defer j.historyLosses.mutex.Unlock()
+	return slices.Concat(losses, j.historyLosses.losses), err
+}
