@@ -125,6 +125,10 @@ func (o *ChangeOptions) validate(bucket string) error {
 // ReadChanges returns one page of the change feed of bucket. The feed has every acknowledged change of the keys that the
 // credential may list, at least once. A page may be empty.
 func (c *Client) ReadChanges(ctx context.Context, bucket string, options ChangeOptions) (ChangePage, error) {
+	age, isPast := parsePastCursor(options.Cursor)
+	if isPast {
+		options.Cursor = CursorNow
+	}
 	cursor, err := parseChangeCursor(options.Cursor)
 	if err = errors.Join(err, options.validate(bucket)); err != nil {
 		return ChangePage{}, err
@@ -135,6 +139,11 @@ func (c *Client) ReadChanges(ctx context.Context, bucket string, options ChangeO
 		Bucket: bucket, Prefix: options.Prefix, Scope: tile.Scope(options.Scope),
 		PartitionIndex: options.PartitionIndex, PartitionCount: options.PartitionCount,
 	}}
+	if isPast {
+		request.Age, request.IsPositionOnly = age, true
+		response, err := c.readChangeLog(ctx, request)
+		return ChangePage{Changes: []Change{}, Cursor: (&changeCursor{Position: &response.Next}).encode()}, err
+	}
 	var changes protocol.Changes
 	startCursor := ""
 	for startedAt := c.scheduler.Now(); ; {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"time"
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
@@ -57,4 +59,17 @@ func DescribeCursor(text string) (CursorInfo, error) {
 		info.Identity, info.ListingCursor = cursor.Position.Identity, cursor.encode()
 	}
 	return info, err
+}
+
+const pastCursorPrefix = CursorNow + "-"
+
+// FormatPastCursor is for `import --follow`. Its page is empty, and has the cursor that CursorNow has stood for age ago, or the
+// start of the feed if that is later. HasMore is false, so that a gateway does not extend the page.
+// A gateway of version 3.0 refuses it as invalid.
+func FormatPastCursor(age time.Duration) string { return pastCursorPrefix + age.String() }
+
+func parsePastCursor(text string) (age time.Duration, isPast bool) {
+	suffix, isPast := strings.CutPrefix(text, pastCursorPrefix)
+	age, err := time.ParseDuration(suffix)
+	return age, isPast && err == nil
 }

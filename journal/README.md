@@ -217,8 +217,10 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 ### backup
 
+- [The backup's copy of the audit log kept a purged name](bugs/backup/audit-copy-keeps-purged-name.md)
 - [`complete_until` passes changes that the backup lacks](bugs/backup/complete-until-passes-unfinished-work.md)
 - [A copied purge erases a tile that is deleted while it runs](bugs/backup/copied-purge-erases-later-delete.md)
+- [A copied purge ran before the deletes that the backup's retention had denied](bugs/backup/copied-purge-precedes-denied-deletes.md)
 - [The failback to a rebuilt main site drops every legal hold](bugs/backup/failback-drops-legal-holds.md)
 - [`backup failover` hides a suspension, and enables revoked credentials](bugs/backup/failover-hides-suspension.md)
 - [Deleted tiles return to the backup](bugs/backup/follower-restores-deleted-tiles.md)
@@ -229,10 +231,13 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A mass delete empties the backup without a suspension](bugs/backup/mass-delete-guard-estimates.md)
 - [Puts in the root suspend a follower that copies numbered directories under a prefix](bugs/backup/numbered-directories-under-a-prefix.md)
 - [One gateway with an expired certificate stops the backup](bugs/backup/one-expired-certificate-stops-backup.md)
+- [A partition that waited for another copied nothing, and scans waited for each 32 slides](bugs/backup/partitions-wait-without-copying.md)
 - [A backup at its quota never copies the deletes that would free it](bugs/backup/quota-stops-backup.md)
 - [A renamed tile is missing from the backup under both names](bugs/backup/renamed-tile-missing-under-both-names.md)
 - [Under the shipped unit, two followers keep replacing each other](bugs/backup/replaced-follower-restarts.md)
+- [A reset confirmed the deletes up to the follower's next start](bugs/backup/reset-confirms-later-deletes.md)
 - [A copied retention denies the changes that preceded it](bugs/backup/retention-precedes-earlier-changes.md)
+- [A credential that was revoked after a failback's reset was never copied again](bugs/backup/revocation-after-failback-is-permanent.md)
 - [The failover of a second bucket enables a revoked credential](bugs/backup/second-failover-enables-revoked-credential.md)
 - [`--apply-settings` discards a lock that it cannot set](bugs/backup/settings-discard-the-lock.md)
 - [A suspended follower drops overwrites if the source's clock is ahead](bugs/backup/suspended-follower-drops-overwrites.md)
@@ -354,6 +359,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 - [A restarted reader of the feed missed deletes](bugs/completion/feed-readers-missed-deletes.md)
 - [`upgrade finalize` completed slides whose tiles had been deleted](bugs/completion/finalization-completed-slides-after-deletes.md)
+- [`upload` accepted an IIIF pyramid without a tiny edge tile, and a cut ImageJ TIFF](bugs/completion/iiif-edge-tile-and-imagej-stack.md)
 - [A marker completed a later change, or was acknowledged before its slide was complete](bugs/completion/marker-completed-a-later-change.md)
 - [Numbered directories were completed together, or lost their markers](bugs/completion/numbered-siblings-completed-together.md)
 - [Python's `require_complete` missed changes, and refused complete slides](bugs/completion/python-require-complete.md)
@@ -362,9 +368,11 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`upload` completed a slide of two specimens, or one that was deleted meanwhile](bugs/completion/upload-completed-mixed-or-deleted-slide.md)
 - [`upload` completed a directory without the pixels in its subdirectories](bugs/completion/upload-completes-directory-without-pixels.md)
 - [`upload` failed on a slow link, and after one stalled part](bugs/completion/upload-fails-on-slow-link.md)
+- [`upload` completed the AWS CLI's temporary file, and truncated images with rarer extensions](bugs/completion/upload-judges-by-short-lists.md)
 - [`upload` misjudged the stored tiles that had no local file](bugs/completion/upload-misjudges-other-tiles.md)
 - [`upload` replaced a tile that had lost its ETag with any bytes](bugs/completion/upload-replaces-tile-without-etag.md)
 - [`upload --watch` completed a slide before its marker, or during its copy](bugs/completion/watch-completes-during-copy.md)
+- [`upload --watch` uploaded a purged slide again after `touch`, or after a neighbor had changed](bugs/completion/watch-forgets-erased-slide.md)
 - [`upload --watch` never uploaded some slides](bugs/completion/watch-is-starved.md)
 - [`upload --watch` uploaded a purged slide again after one file had changed](bugs/completion/watch-uploads-erased-slide-after-edit.md)
 - [`upload --watch` uploaded an erased slide again](bugs/completion/watch-uploads-erased-slide.md)

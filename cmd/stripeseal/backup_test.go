@@ -62,7 +62,8 @@ func waitForBackup(t *testing.T, backup *localcluster.Cluster) {
 	})
 }
 
-func readPrefix(t *testing.T, store *client.Client, bucket, prefix string) (content []byte) {
+func readAuditCopy(t *testing.T, store *client.Client, prefix string) (content []byte) {
+	const bucket = "main-audit"
 	page, _ := store.List(t.Context(), bucket, client.ListOptions{Prefix: prefix})
 	for _, info := range page.Tiles {
 		data, _, _ := store.Get(t.Context(), bucket, info.Key)
@@ -175,25 +176,36 @@ func TestFollowerRepeatsAPurgeAfterTheUndeletePeriod(t *testing.T) {
 	backupCluster, backup := startImportCluster(t, t.TempDir())
 	requireNoError(t, backup.SetBucketSettings(ctx, "slides", client.BucketSettings{UndeletePeriod: new(time.Hour)}))
 	writer := newS3Writer(t, mainCluster, mainCluster.AccessKey, mainCluster.SecretKey)
-	requireNoError(t, errors.Join(writer.putObject("study-1/1", "pixels"), writer.putObject("study-2/1", "pixels")))
+	requireNoError(t, errors.Join(writer.putObject("study-1/patient/1", "pixels"), writer.putObject("study-2/patient/1", "pixels")))
 	keys := createCredential(t, mainCluster, "--verbs", "read,list,audit")
 	follower := newFollowCommand(t, backupCluster, mainCluster.Nodes[0].S3Endpoint, keys, "--copy", "purges", "--audit-bucket", "main-audit")
 	follower.Stderr = t.Output()
 	requireNoError(t, follower.Start())
 	defer func() { _, _ = follower.Process.Kill(), follower.Wait() }()
 	waitForBackup(t, backupCluster)
-	requireNoError(t, main.Delete(ctx, "slides", "study-1/1"))
+	// A query of the log stores the records that the nodes have.
+	requireSuccess(t, "audit", "--dir", mainCluster.Options.Directory)
+	isInLog := func(name string) bool {
+		return bytes.Contains(readAuditCopy(t, backup, "slides/log/"), []byte(name))
+	}
+	waitUntil(t, "the puts' records are copied", func() bool { return isInLog("study-1/patient/") && isInLog("study-2/patient/") })
+	requireNoError(t, main.Delete(ctx, "slides", "study-1/patient/1"))
 	_, err := main.PurgeName(ctx, "slides", "study-1")
 	requireNoError(t, err)
 	waitUntil(t, "the receipt is copied", func() bool {
-		return bytes.Contains(readPrefix(t, backup, "main-audit", "slides/log/"), []byte(`"action":"purge_receipt"`))
+		return bytes.Contains(readAuditCopy(t, backup, "slides/log/"), []byte(`"action":"purge_receipt"`))
 	})
 	waitForBackup(t, backupCluster)
 	retained, err := backup.ListRetained(ctx, "slides", client.Selection{})
-	if pending := readPrefix(t, backup, "main-audit", "slides/pending-purges/"); err != nil || len(retained) != 1 || !bytes.Contains(pending, []byte("study-1")) {
+	if pending := readAuditCopy(t, backup, "slides/pending-purges/"); err != nil || len(retained) != 1 || !bytes.Contains(pending, []byte("study-1")) {
 		t.Fatalf("the backup retains %+v with %v, and has the pending purges %q; expected study-1 in both", retained, err, pending)
 	}
 	requireNoError(t, backup.SetBucketSettings(ctx, "slides", client.BucketSettings{UndeletePeriod: new(time.Second)}))
-	waitUntil(t, "the purge is repeated", func() bool { return len(readPrefix(t, backup, "main-audit", "slides/pending-purges/")) == 0 })
+	waitUntil(t, "the purge is repeated", func() bool { return len(readAuditCopy(t, backup, "slides/pending-purges/")) == 0 })
 	requireSubstring(t, requireSuccess(t, "audit", "--dir", backupCluster.Options.Directory, "--action", "purge_receipt"), "slides/study-1")
+	waitUntil(t, "the log is redacted", func() bool { return len(readAuditCopy(t, backup, "slides/pending-redactions/")) == 0 })
+	if isInLog("study-1/patient/") || !isInLog("study-2/patient/") {
+		t.Fatalf("the copied log is %s, expected only the name of the second study. The original is %s", readAuditCopy(t, backup, "slides/log/"),
+			requireSuccess(t, "audit", "--dir", mainCluster.Options.Directory, "--json"))
+	}
 }

@@ -26,7 +26,7 @@ const (
 type importCommand struct {
 	connectionFlags
 	Source      string            `arg:"" name:"source" help:"A directory, or s3://BUCKET[/PREFIX] of another store. A key is the destination's PREFIX/ and the path below the source. From s3://BUCKET/NAME to BUCKET/NAME, the key NAME, NAME.dzi and NAME_files/ are copied too."`
-	Destination transfer.Location `arg:"" name:"bucket[/prefix]" help:"Destination. The bucket is created if needed."`
+	Destination transfer.Location `arg:"" name:"bucket[/prefix]" help:"Destination. A missing bucket is created, if the credential may do that."`
 	Complete    bool              `help:"After a directory is copied without a failure, complete its slides by putting SLIDE/_SUCCESS."`
 	sourceFlags `group:"For an s3:// source:"`
 }

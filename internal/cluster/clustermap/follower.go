@@ -17,6 +17,10 @@ type Backup struct {
 	Standby      StandbySettings `json:"standby,omitzero"`
 	// CredentialCount is the copied credentials, which are disabled until the failover.
 	CredentialCount int `json:"credential_count,omitempty"`
+	// ResetAt, unless zero, is the time of the last reset, which has confirmed the deletes before it. It needs Level4.
+	ResetAt time.Time `json:"reset_at,omitzero"`
+	// HasFailedBack means that a reset has ended a failover of the bucket. It needs Level4.
+	HasFailedBack bool `json:"has_failed_back,omitempty"`
 }
 
 // StandbySettings is the source's settings that only a failover puts in force: they would delete tiles, refuse copies,
@@ -43,6 +47,10 @@ type BackupSummary struct {
 	CopiedUntil time.Time `json:"copied_until,omitzero"`
 	// ReadUntil is CompleteUntil for FollowerProgress.GetReadUntil.
 	ReadUntil time.Time `json:"read_until,omitzero"`
+	// FailedPutPartitions has the number of each partition with FollowerProgress.HasFailedPut.
+	FailedPutPartitions []int `json:"failed_put_partitions,omitempty"`
+	// ResetAt is Backup.ResetAt. It is the only field in the response to a request for the origins.
+	ResetAt time.Time `json:"reset_at,omitzero"`
 	// BackupVersion is Backup.Version. A control leader of an earlier release sets neither this field nor CopiedUntil.
 	BackupVersion uint64 `json:"backup_version,omitempty"`
 }
@@ -103,6 +111,8 @@ type FollowerProgress struct {
 	CopiedUntil time.Time `json:"copied_until,omitzero"`
 	// ReadUntil is CompleteUntil for the puts that the process has tried to copy. No pending key or delete holds it back.
 	ReadUntil time.Time `json:"read_until,omitzero"`
+	// HasFailedPut means that the destination may lack a put from before ReadUntil.
+	HasFailedPut bool `json:"has_failed_put,omitempty"`
 	// Deletes means that the process runs with --delete.
 	Deletes bool `json:"deletes,omitempty"`
 	// Suspension, unless empty, is why the process neither deletes tiles nor replaces newer ones.

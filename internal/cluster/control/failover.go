@@ -48,10 +48,14 @@ func planBackupChange(current *state, table followerTable, request *AdminRequest
 	}
 	access := current.access
 	if request.Action == ResetBackup {
-		if !bucket.Backup.FailedOverAt.IsZero() {
+		reset, endsFailback := clustermap.Backup{}, !bucket.Backup.FailedOverAt.IsZero()
+		if endsFailback {
 			forgetRevocations(&access, request.Bucket)
 		}
-		bucket.Backup, access.Standby = clustermap.Backup{}, access.Standby.replace(request.Bucket, nil)
+		if current.HasLevel(clustermap.Level4) {
+			reset.ResetAt, reset.HasFailedBack = now.UTC(), bucket.Backup.HasFailedBack || endsFailback
+		}
+		bucket.Backup, access.Standby = reset, access.Standby.replace(request.Bucket, nil)
 		changes, err := planBucketAndAccess(current, request.Bucket, &bucket, &access)
 		return changes, removal, err
 	}

@@ -178,9 +178,11 @@ func (l *leader) commitFollower(request *protocol.FollowerRequest) (stored *clus
 		if failure := confirmation.Wait(); failure != nil {
 			return nil, failure
 		}
-		return &clustermap.Follower{Progress: clustermap.FollowerProgress{
-			Origins: l.group.getFollowers().listOrigins(&l.group.getState().Map, request.Follower.FollowerName),
-		}}, nil
+		current := &l.group.getState().Map
+		return &clustermap.Follower{
+			Progress: clustermap.FollowerProgress{Origins: l.group.getFollowers().listOrigins(current, request.Follower.FollowerName)},
+			Summary:  clustermap.BackupSummary{ResetAt: current.Buckets[request.Follower.Bucket].Backup.ResetAt},
+		}, nil
 	}
 	err = l.commit(func(current *state) (entry command, err error) {
 		stored, entry.Followers, err = planFollower(current, l.group.getFollowers(), request, l.config.Scheduler.WallTime())
@@ -247,6 +249,11 @@ func (t followerTable) summarizeBackup(name clustermap.FollowerName) (summary cl
 	summary.CopiedUntil = getCopiedUntil(slices.MinFunc(t, func(a, b followerRecord) int { return getCopiedUntil(a).Compare(getCopiedUntil(b)) }))
 	slowest := slices.MinFunc(t, func(a, b followerRecord) int { return a.Progress.GetReadUntil().Compare(b.Progress.GetReadUntil()) })
 	summary.ReadUntil = slowest.Progress.GetReadUntil()
+	for _, record := range t {
+		if record.Progress.HasFailedPut {
+			summary.FailedPutPartitions = append(summary.FailedPutPartitions, record.Partition)
+		}
+	}
 	summary.HasAllDeletes = !summary.CompleteUntil.IsZero() && !slices.ContainsFunc(t, func(record followerRecord) bool {
 		return !record.Progress.Deletes || record.Progress.Suspension != "" || len(record.Progress.DeleteScans) > 0
 	})

@@ -48,10 +48,22 @@ func revokeStandby(current *state, access *accessRecord, accessKey string) {
 			access.Standby = access.Standby.replace(bucket, credentials)
 		}
 	}
-	if credential := current.Credentials[accessKey]; current.HasLevel(clustermap.Level4) && credential.MayBeCopied(credential.Bucket) {
+	if credential := current.Credentials[accessKey]; current.HasLevel(clustermap.Level4) && credential.MayBeCopied(credential.Bucket) && !isAfterFailback(current, &credential) {
 		kept := access.Revoked[max(len(access.Revoked)+1-maxRevokedCount, 0):]
 		access.Revoked = append(slices.Clip(kept), revokedCredential{KeyHash: xxh3.HashString(accessKey), Bucket: credential.Bucket})
 	}
+}
+
+// isAfterFailback reports whether the revocation of credential is the last step of a failback, although it follows the
+// reset. The source then decides again whether the credential is valid, as after forgetRevocations.
+func isAfterFailback(current *state, credential *clustermap.Credential) (hasFailedBack bool) {
+	for name, bucket := range current.Buckets {
+		if credential.MayBeCopied(name) && !bucket.Backup.FailedOverAt.IsZero() {
+			return false
+		}
+		hasFailedBack = hasFailedBack || credential.MayBeCopied(name) && bucket.Backup.HasFailedBack
+	}
+	return hasFailedBack
 }
 
 // forgetRevocations ends a failback, in which the operator has revoked what the failover of bucket had enabled.

@@ -166,6 +166,13 @@ func (r *request) recordTiles(action audit.Action, count int, getTile func(index
 	}
 }
 
+// recordFoundKeys records a lookup by the keys that it has found, or without a name if there are none. A follower and a
+// watch look up each purged slide, whose name would otherwise return to the log.
+func (r *request) recordFoundKeys(keys []string) {
+	r.audit.hasRecordedTiles = len(keys) > 0
+	r.recordTiles(audit.ActionList, len(keys), func(index int) (string, error) { return keys[index], nil })
+}
+
 // recordLargeObject records a member of an archive.
 func (r *request) recordLargeObject(action audit.Action, key string, err error) {
 	r.server.config.Audit.Add(&audit.Event{Caller: r.audit.caller, Action: action, Outcome: r.classifyForAudit(classifyError(err)), Bucket: r.bucket, Slide: key}, 1)

@@ -8,7 +8,6 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/monitoring/audit"
 )
 
 // compareParameter selects the request by which a writer learns what it need not send. See docs/upload.md.
@@ -64,7 +63,12 @@ func (r *request) compareETags() error {
 			comparisons = append(comparisons, comparison)
 		}
 	}
-	r.audit.hasRecordedTiles = true
-	r.recordTiles(audit.ActionList, len(keys), func(index int) (string, error) { return keys[index], nil })
+	var found []string
+	for index, comparison := range comparisons {
+		if comparison != tile.ComparisonAbsent {
+			found = append(found, keys[index])
+		}
+	}
+	r.recordFoundKeys(found)
 	return r.writeJSON(comparisons)
 }

@@ -4,7 +4,6 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -41,8 +40,13 @@ func (r *request) listSlideRanges() error {
 	if err := r.connection.reserveRequestMemory(int64(len(encoded))); err != nil {
 		return err
 	}
-	r.audit.hasRecordedTiles = true
-	r.recordTiles(audit.ActionList, len(ranges), func(index int) (string, error) { return ranges[index].Prefix, nil })
+	var listed []string
+	for _, found := range page.Tiles {
+		if prefix := tile.GetLocalityPrefix(found.Key); len(listed) == 0 || listed[len(listed)-1] != prefix {
+			listed = append(listed, prefix)
+		}
+	}
+	r.recordFoundKeys(listed)
 	r.exchange.SetContentType("application/cbor")
 	r.exchange.Response.SetBodyRaw(encoded)
 	return nil

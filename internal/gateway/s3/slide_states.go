@@ -8,7 +8,6 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/monitoring/audit"
 )
 
 // This file has the requests of a writer that verifies a slide before it completes it. See docs/change-feed.md.
@@ -33,17 +32,25 @@ func (r *request) readSlideStates() error {
 			}
 		}
 	}
-	var states any
 	if r.Query.Get(slideStatesParameter) == tile.SubdirectoriesMode {
-		states, err = r.countOtherSubdirectories(slides)
-	} else {
-		states, err = r.server.store.ReadSlideStates(r.connection.ctx, r.bucket, slides)
+		counts, err := r.countOtherSubdirectories(slides)
+		if err != nil {
+			return err
+		}
+		r.recordFoundKeys(slides)
+		return r.writeJSON(counts)
 	}
+	states, err := r.server.store.ReadSlideStates(r.connection.ctx, r.bucket, slides)
 	if err != nil {
 		return err
 	}
-	r.audit.hasRecordedTiles = true
-	r.recordTiles(audit.ActionList, len(slides), func(index int) (string, error) { return slides[index], nil })
+	var found []string
+	for index, state := range states {
+		if state.TileCount > 0 || state.HasMarker {
+			found = append(found, slides[index])
+		}
+	}
+	r.recordFoundKeys(found)
 	return r.writeJSON(states)
 }
 

@@ -2,8 +2,10 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -76,8 +78,10 @@ func (l *LogServer) findStart(request *protocol.ReadChangesRequest) (start proto
 	case err != nil:
 		return start, "", err
 	case from == nil:
-		err = l.open()
-		return protocol.FeedPosition{Identity: identity, Offset: l.log.GetExtent().End}, "", err
+		if err = l.open(); err == nil {
+			start.Offset, err = l.findOffset(request.Age)
+		}
+		return protocol.FeedPosition{Identity: identity, Offset: start.Offset}, "", err
 	case from.Identity.Cluster != identity.Cluster:
 		refusal = "the cursor is of another cluster"
 	case from.Identity.Recoveries != identity.Recoveries:
@@ -86,6 +90,24 @@ func (l *LogServer) findStart(request *protocol.ReadChangesRequest) (start proto
 		refusal = "the cursor is of another bucket, or of a deleted one with this name"
 	}
 	return *from, refusal, nil
+}
+
+// findOffset returns an offset before the records of at most age, and after the older ones.
+func (l *LogServer) findOffset(age time.Duration) (uint64, error) {
+	extent := l.log.GetExtent()
+	if age <= 0 {
+		return extent.End, nil
+	}
+	now, err := l.term.ReadClusterTime()
+	distance := sort.Search(int(extent.End-extent.Start), func(distance int) bool {
+		isRecent := true
+		err = errors.Join(err, l.log.VisitRecords(extent.Start+uint64(distance), extent.End, func(record changelog.Record) bool {
+			isRecent = record.AppendedAt >= now.Timestamp.Add(-age).UnixMilli()
+			return false
+		}))
+		return isRecent
+	})
+	return extent.Start + uint64(distance), err
 }
 
 // Read serves rpc.MethodReadChanges.

@@ -26,6 +26,7 @@ const (
 	longOverlap      = 24 * time.Hour
 	longPassInterval = time.Hour
 	copyConcurrency  = 32
+	logDirectory     = "log/"
 	batchSuffix      = ".jsonl"
 )
 
@@ -76,7 +77,7 @@ func (c *Copier) CopyBatches(ctx context.Context) error {
 func (c *Copier) copyMissing(ctx context.Context, keys []string) error {
 	copies := make([]string, len(keys))
 	for index, key := range keys {
-		copies[index] = c.getKey("log/" + key + batchSuffix)
+		copies[index] = c.getKey(logDirectory + key + batchSuffix)
 	}
 	results := c.Store.HeadBatch(ctx, c.AuditBucket, copies)
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -108,8 +109,12 @@ func (c *Copier) copyBatch(ctx context.Context, key, copyKey string) error {
 			return err
 		}
 	}
-	_, err = c.Store.PutObject(ctx, c.AuditBucket, client.Object{
-		Key: copyKey, Content: &lines, ExpectedSize: lines.Len(), Attributes: client.Attributes{ContentType: "application/jsonl"},
+	return c.putBatch(ctx, copyKey, lines.Bytes(), time.Time{})
+}
+
+func (c *Copier) putBatch(ctx context.Context, copyKey string, lines []byte, modifiedAt time.Time) error {
+	_, err := c.Store.PutObject(ctx, c.AuditBucket, client.Object{
+		Key: copyKey, Content: bytes.NewReader(lines), ExpectedSize: len(lines), ModifiedAt: modifiedAt, Attributes: client.Attributes{ContentType: "application/jsonl"},
 	})
 	return err
 }

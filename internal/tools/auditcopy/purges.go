@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/monitoring/audit"
 )
@@ -20,41 +21,52 @@ const (
 	purgeBatchSize = 100
 )
 
-// pendingPurge is the content of a key in purgeDirectory.
+// pendingPurge is the content of a key in purgeDirectory or redactionDirectory.
 type pendingPurge struct {
+	Bucket      string `json:"bucket"`
 	Prefix      string `json:"prefix"`
 	IsWholeName bool   `json:"is_whole_name"`
 	key         string
 }
 
-// getPurgeKey returns keys that sort by the time of the source's receipt.
-func (c *Copier) getPurgeKey(receivedAt time.Time) string {
-	return c.getKey(purgeDirectory + receivedAt.UTC().Format("2006-01-02T15:04:05.000Z"))
+// getQueueKey returns keys that sort by the time of the source's receipt.
+func (c *Copier) getQueueKey(directory string, receivedAt time.Time) string {
+	return c.getKey(directory + receivedAt.UTC().Format("2006-01-02T15:04:05.000Z"))
 }
 
 // queuePurge ignores a receipt whose prefix a purge of a shorter one has erased, because that one includes it.
 func (c *Copier) queuePurge(ctx context.Context, record *audit.Record, id string) error {
-	if !c.RepeatsPurges || record.Action != audit.ActionPurgeReceipt || record.Bucket != c.SourceBucket || record.IsSummary || record.IsPurged() {
+	if !c.RepeatsPurges || record.Action != audit.ActionPurgeReceipt || record.IsSummary || record.IsPurged() {
 		return nil
 	}
 	var purge pendingPurge
 	if err := json.Unmarshal([]byte(record.Detail), &purge); err != nil {
 		return fmt.Errorf("decode the receipt of a purge: %w", err)
 	}
-	purge.Prefix = record.Slide
+	purge.Bucket, purge.Prefix = record.Bucket, record.Slide
 	content, _ := json.Marshal(purge) // It has plain values.
-	_, err := c.Store.Put(ctx, c.AuditBucket, client.Tile{Key: c.getPurgeKey(record.LastAt) + "_" + id, Data: content})
+	_, err := c.Store.Put(ctx, c.AuditBucket, client.Tile{Key: c.getQueueKey(redactionDirectory, record.LastAt) + "_" + id, Data: content})
+	if err == nil && record.Bucket == c.SourceBucket {
+		_, err = c.Store.Put(ctx, c.AuditBucket, client.Tile{Key: c.getQueueKey(purgeDirectory, record.LastAt) + "_" + id, Data: content})
+	}
 	return err
 }
 
 // RepeatPurges runs the queued purges from before deletedUntil, a time of the source up to which all deletes have been
-// copied. A purge waits while the destination holds a key under its prefix, or retains one for a restore.
-func (c *Copier) RepeatPurges(ctx context.Context, deletedUntil time.Time) error {
+// copied, except in protectedDirectories. A purge waits while the destination holds a key under its prefix, retains one
+// for a restore, or may have one whose delete it has denied.
+// The copied log loses the purged names at the same time, whether or not a purge waits.
+func (c *Copier) RepeatPurges(ctx context.Context, deletedUntil time.Time, protectedDirectories []string) error {
 	bucket, err := c.Store.GetBucket(ctx, c.DestinationBucket)
 	if err != nil {
 		return err
 	}
-	end := min(c.getPurgeKey(deletedUntil), c.getPurgeKey(time.Now().Add(-bucket.Policy.UndeletePeriod)))
+	dueAt := slices.MinFunc([]time.Time{deletedUntil, time.Now().Add(-bucket.Policy.UndeletePeriod)}, time.Time.Compare)
+	return errors.Join(c.runDuePurges(ctx, c.getQueueKey(purgeDirectory, dueAt), protectedDirectories), c.redactLog(ctx, dueAt))
+}
+
+// runDuePurges takes the queued keys before end.
+func (c *Copier) runDuePurges(ctx context.Context, end string, protectedDirectories []string) error {
 	for options := (client.ListOptions{Prefix: c.getKey(purgeDirectory), Limit: purgeBatchSize}); ; {
 		page, err := c.Store.List(ctx, c.AuditBucket, options)
 		if err != nil {
@@ -63,7 +75,7 @@ func (c *Copier) RepeatPurges(ctx context.Context, deletedUntil time.Time) error
 		due := slices.DeleteFunc(page.Tiles, func(info client.Info) bool { return info.Key >= end })
 		batches := map[bool][]pendingPurge{}
 		for _, info := range due {
-			if purge, isReady, err := c.checkPurge(ctx, info.Key); err != nil {
+			if purge, isReady, err := c.checkPurge(ctx, info.Key, protectedDirectories); err != nil {
 				return err
 			} else if isReady {
 				batches[purge.IsWholeName] = append(batches[purge.IsWholeName], purge)
@@ -80,13 +92,28 @@ func (c *Copier) RepeatPurges(ctx context.Context, deletedUntil time.Time) error
 	}
 }
 
-func (c *Copier) checkPurge(ctx context.Context, key string) (purge pendingPurge, isReady bool, err error) {
+func (c *Copier) readPurge(ctx context.Context, key string) (purge pendingPurge, err error) {
 	content, _, err := c.Store.Get(ctx, c.AuditBucket, key)
 	if purge.key = key; err == nil {
 		err = json.Unmarshal(content, &purge)
 	}
 	if err != nil {
-		return purge, false, fmt.Errorf("read %q: %w", key, err)
+		return purge, fmt.Errorf("read %q: %w", key, err)
+	}
+	return purge, nil
+}
+
+func (c *Copier) checkPurge(ctx context.Context, key string, protectedDirectories []string) (purge pendingPurge, isReady bool, err error) {
+	if purge, err = c.readPurge(ctx, key); err != nil {
+		return purge, false, err
+	}
+	for _, directory := range protectedDirectories {
+		if clustermap.ArePrefixesNested(directory, purge.Prefix) {
+			page, err := c.Store.List(ctx, c.DestinationBucket, client.ListOptions{Prefix: max(directory, purge.Prefix), Limit: 1})
+			if err != nil || len(page.Tiles) > 0 {
+				return purge, false, err
+			}
+		}
 	}
 	err = c.Store.CheckDeletable(ctx, client.LegalHold{Bucket: c.DestinationBucket, Prefix: purge.Prefix, IsPartial: !purge.IsWholeName})
 	if errors.Is(err, client.ErrLegalHold) {
@@ -112,11 +139,10 @@ func (c *Copier) checkNotRetained(ctx context.Context, purges ...pendingPurge) e
 	return nil
 }
 
-// runPurges leaves purges in the queue while a node may still have their tiles.
 func (c *Copier) runPurges(ctx context.Context, purges []pendingPurge) error {
-	var prefixes, keys []string
+	var prefixes []string
 	for _, purge := range purges {
-		prefixes, keys = append(prefixes, purge.Prefix), append(keys, purge.key)
+		prefixes = append(prefixes, purge.Prefix)
 	}
 	slices.Sort(prefixes)
 	if err := router.RunFenceCheck(ctx); err != nil {
@@ -130,10 +156,20 @@ func (c *Copier) runPurges(ctx context.Context, purges []pendingPurge) error {
 	}
 	if err != nil {
 		return err
-	} else if pending := results[0].PendingNodes; len(pending) > 0 {
-		return fmt.Errorf("the nodes %v have not confirmed a purge", pending)
 	}
 	c.Logger.Info("repeated purges of the source", "count", len(purges))
+	return c.dequeuePurges(ctx, purges, &results[0])
+}
+
+// dequeuePurges leaves purges in the queue while a node may still have what they erase.
+func (c *Copier) dequeuePurges(ctx context.Context, purges []pendingPurge, result *client.PurgeResult) (err error) {
+	if len(result.PendingNodes) > 0 {
+		return fmt.Errorf("the nodes %v have not confirmed a purge", result.PendingNodes)
+	}
+	var keys []string
+	for _, purge := range purges {
+		keys = append(keys, purge.key)
+	}
 	for _, result := range c.Store.DeleteBatch(ctx, c.AuditBucket, keys) {
 		err = errors.Join(err, result.Err)
 	}

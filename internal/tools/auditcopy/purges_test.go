@@ -38,20 +38,22 @@ func TestPurgeWaitsForRetainedTilesAndHolds(t *testing.T) {
 		store.SetLegalHolds(ctx, "slides", client.LegalHold{Prefix: "held/", Name: "case", Reason: "test"}))
 	_, err = store.Put(ctx, "slides", client.Tile{Key: "retained/1", Data: []byte("pixels")})
 	requireNoError(err, store.Delete(ctx, "slides", "retained/1"))
+	_, err = store.Put(ctx, "slides", client.Tile{Key: "denied/a/1", Data: []byte("pixels")})
+	requireNoError(err)
 	copier := Copier{
 		Store: store, Logger: slog.New(slog.DiscardHandler), AuditBucket: "audit", SourceBucket: "slides", DestinationBucket: "slides", RepeatsPurges: true,
 	}
 	purgedAt := time.Now().Add(-2 * time.Hour)
-	for _, prefix := range []string{"retained/", "held/", "free/"} {
+	for _, prefix := range []string{"retained/", "held/", "denied/a/", "denied/free/"} {
 		event := audit.Event{Action: audit.ActionPurgeReceipt, Bucket: "slides", Slide: prefix, Detail: "{}"}
 		requireNoError(copier.queuePurge(ctx, &audit.Record{LastAt: purgedAt, Event: event}, prefix))
 	}
 	for index, deletedUntil := range []time.Time{purgedAt.Add(-time.Second), time.Now()} {
-		requireNoError(copier.RepeatPurges(ctx, deletedUntil))
-		pending, listError := store.List(ctx, "audit", client.ListOptions{})
+		requireNoError(copier.RepeatPurges(ctx, deletedUntil, []string{"denied/"}))
+		pending, listError := store.List(ctx, "audit", client.ListOptions{Prefix: copier.getKey(purgeDirectory)})
 		retained, err := store.ListRetained(ctx, "slides", client.Selection{})
-		if requireNoError(listError, err); len(pending.Tiles) != 3-index || len(retained) != 1 {
-			t.Fatalf("%d purges are pending and %d slides retained, expected %d and 1", len(pending.Tiles), len(retained), 3-index)
+		if requireNoError(listError, err); len(pending.Tiles) != 4-index || len(retained) != 1 {
+			t.Fatalf("%d purges are pending and %d slides retained, expected %d and 1", len(pending.Tiles), len(retained), 4-index)
 		}
 	}
 
@@ -59,7 +61,7 @@ func TestPurgeWaitsForRetainedTilesAndHolds(t *testing.T) {
 	event := audit.Event{Action: audit.ActionPurgeReceipt, Bucket: "slides", Slide: "racing/", Detail: "{}"}
 	_, err = store.Put(ctx, "slides", client.Tile{Key: "racing/1", Data: []byte("pixels")})
 	requireNoError(err, copier.queuePurge(ctx, &audit.Record{LastAt: purgedAt, Event: event}, "racing"))
-	requireNoError(copier.RepeatPurges(router.WithFenceCheck(ctx, sync.OnceValue(func() error { return store.Delete(ctx, "slides", "racing/1") })), time.Now()))
+	requireNoError(copier.RepeatPurges(router.WithFenceCheck(ctx, sync.OnceValue(func() error { return store.Delete(ctx, "slides", "racing/1") })), time.Now(), nil))
 	if retained, err := store.ListRetained(ctx, "slides", client.Selection{Prefix: "racing/"}); err != nil || len(retained) != 1 {
 		t.Fatalf("the retained slides are %+v with %v, expected the one that was deleted during the purge", retained, err)
 	}

@@ -108,6 +108,13 @@ func NewBucket(config Config) (*Bucket, error) {
 	return b, nil
 }
 
+// SelectBucket returns another bucket of the same store, which shares the connections.
+func (b *Bucket) SelectBucket(name string) *Bucket {
+	other := &Bucket{config: b.config, credentials: b.credentials, httpClient: b.httpClient, endpoints: b.endpoints}
+	other.config.Bucket = name
+	return other
+}
+
 // Close closes the idle connections.
 func (b *Bucket) Close() { b.httpClient.CloseIdleConnections() }
 

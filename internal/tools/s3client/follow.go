@@ -32,6 +32,9 @@ func (b *Bucket) IsStripeseal() bool { return b.hasBatchReads }
 // IsInvalid reports whether a request has failed with the status 400.
 func IsInvalid(err error) bool { return getStatusCode(err) == http.StatusBadRequest }
 
+// IsNotFound reports whether the store has answered 404.
+func IsNotFound(err error) bool { return getStatusCode(err) == http.StatusNotFound }
+
 // IsPermanent reports whether the source has refused a request for a reason that a repetition does not change.
 func IsPermanent(err error) bool {
 	return getStatusCode(err) != 0 && !isRetryable(err) || isMisconfigured(err)

@@ -73,7 +73,10 @@ type follower struct {
 	progress clustermap.FollowerProgress
 	// roundCursor is the one after the changes of the last round that has begun.
 	roundCursor string
+	later       laterChanges
 	pending     pendingSet
+	// backlogs is keyed by the index of a partition with a failed put.
+	backlogs map[int]*backlog
 	// deletedAtLastCount is the day's deletes when the partition's tiles were last counted.
 	deletedAtLastCount int64
 	// incomplete has the last change of each incomplete slide, by its name in the destination.
@@ -204,15 +207,16 @@ func limitText(text string) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxTextLength)], "")
 }
 
-// readChanges joins pages of the feed from cursor on. They are either all of the present slides, or all of later changes.
-func (f *follower) readChanges(ctx context.Context, cursor string) (joined client.ChangePage, isListing bool, err error) {
+// readPartitionChanges joins pages of the feed of the partition with index, from cursor on.
+// They are either all of the present slides, or all of later changes.
+func (f *follower) readPartitionChanges(ctx context.Context, index int, cursor string) (joined client.ChangePage, isListing bool, err error) {
 	info, err := client.DescribeCursor(cursor)
 	if err != nil {
 		return joined, false, err
 	}
 	options := client.ChangeOptions{
 		Cursor: cursor, Prefix: f.SourceLocation.Prefix, IsSynced: !info.IsListing, IsPresentOnly: info.IsListing,
-		PartitionIndex: f.Partition.Index, PartitionCount: f.Partition.Count,
+		PartitionIndex: index, PartitionCount: f.Partition.Count,
 	}
 	joined.HasMore = true
 	for rangeCount, slideCount := 0, 0; joined.HasMore && rangeCount < maxRoundRangeCount && slideCount < f.slideLimit; {
@@ -234,7 +238,7 @@ func (f *follower) readChanges(ctx context.Context, cursor string) (joined clien
 
 // copyChanges advances f.progress by one round.
 func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
-	page, isListing, err := f.readChanges(ctx, f.progress.Cursor)
+	page, isListing, err := f.readPartitionChanges(ctx, f.Partition.Index, f.progress.Cursor)
 	if err == nil {
 		err = f.updateOrigins(ctx, page.Cursor)
 	}
@@ -242,7 +246,7 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 		return false, err
 	}
 	// The status must name a slide before any of its changes arrives. The save also stops a process that was replaced.
-	f.isCopying, f.roundCursor = true, page.Cursor
+	f.isCopying, f.roundCursor, f.later = true, page.Cursor, laterChanges{cursor: page.Cursor, localities: map[string]bool{}}
 	if f.addIncomplete(page.Changes); len(page.Changes) > 0 || len(f.Copies) > 0 {
 		if err := f.saveProgress(ctx); err != nil {
 			return false, err
@@ -270,7 +274,7 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 	}
 	f.progress.Cursor, f.progress.IsComparing = page.Cursor, f.progress.IsComparing && page.HasMore
 	if !page.CompleteUntil.IsZero() {
-		f.progress.CompleteUntil = page.CompleteUntil
+		f.progress.CompleteUntil, f.progress.HasFailedPut = page.CompleteUntil, f.pending.mayHaveFailedPut()
 		// A round with deletes has read further.
 		if f.progress.ReadUntil.Equal(readUntil) {
 			f.progress.ReadUntil = page.CompleteUntil

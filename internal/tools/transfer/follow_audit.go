@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/tools/auditcopy"
 )
 
@@ -33,7 +34,13 @@ func (f *follower) copyAuditLog(ctx context.Context, copier *auditcopy.Copier, i
 		}
 		f.auditError.Store(&err)
 		if summary = f.summary.Load(); copier.RepeatsPurges && summary != nil && summary.HasAllDeletes && time.Now().After(nextPurgeAt) {
-			failure := f.runAsOwner(ctx, func(ctx context.Context) error { return copier.RepeatPurges(ctx, summary.CompleteUntil) })
+			failure := f.runAsOwner(ctx, func(ctx context.Context) error {
+				protected, err := f.listProtectedDirectories(ctx)
+				if err != nil {
+					return err
+				}
+				return copier.RepeatPurges(ctx, summary.CompleteUntil, protected)
+			})
 			if nextPurgeAt = time.Now().Add(purgeIntervalCount * interval); failure != nil {
 				// Each attempt can rewrite checkpoints.
 				nextPurgeAt, failure = time.Now().Add(purgeIntervalCount*purgeIntervalCount*interval), fmt.Errorf("repeat a purge: %w", failure)
@@ -41,4 +48,14 @@ func (f *follower) copyAuditLog(ctx context.Context, copier *auditcopy.Copier, i
 			f.purgeError.Store(&failure)
 		}
 	}
+}
+
+// listProtectedDirectories returns those of all partitions.
+func (f *follower) listProtectedDirectories(ctx context.Context) (directories []string, err error) {
+	for index := 0; index < max(f.Partition.Count, 1) && err == nil; index++ {
+		var stored clustermap.FollowerProgress
+		stored, err = f.readPartitionProgress(ctx, index)
+		directories = append(directories, stored.ProtectedDirectories...)
+	}
+	return directories, err
 }

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/tools/s3client"
 	"stripeseal/internal/transport/protocol"
@@ -24,14 +23,24 @@ import (
 // deleteGroupSize is the deletes that share one save of their count.
 const deleteGroupSize = batchConcurrency * s3client.MaxBatchKeyCount
 
-// laterChanges describes the changes of the source after those of a round.
+// laterChanges describes the changes of the source after follower.roundCursor.
 type laterChanges struct {
 	cursor     string
 	localities map[string]bool
-	hasPurge   bool
-	// These are values of client.ChangePage.CompleteUntil: the first of the round that is not zero, the first since the absent keys
+	// purgedDirectories has deletes whose names are erased.
+	purgedDirectories []string
+	// These are values of client.ChangePage.CompleteUntil: the first that is not zero, the first since the absent keys
 	// were last counted, and the last.
 	firstReadUntil, countedReadUntil, lastReadUntil time.Time
+	// The new name of a key that was absent at checkedUntil is in the destination or in uncopied.
+	checkedUntil time.Time
+	uncopied     uncopiedPuts
+	// firstWait is the duration of the first waitForNewNames that has succeeded.
+	firstWait time.Duration
+}
+
+func (c *laterChanges) mayHaveChanged(key string) bool {
+	return c.localities[tile.GetLocalityPrefix(key)] || slices.ContainsFunc(c.purgedDirectories, func(directory string) bool { return strings.HasPrefix(key, directory) })
 }
 
 func (f *follower) ownsKey(key string) bool {
@@ -56,11 +65,11 @@ func (r *round) deleteRanges(ctx context.Context, ranges []tile.SlideRange, list
 // again unless they fit one group.
 func (r *round) deleteAbsentKeys(ctx context.Context, ranges []tile.SlideRange, listed keySet) error {
 	var group []string
-	count, counted, isPartition := 0, keySet{}, r.Partition.Count > 1
+	count, counted := 0, keySet{}
 	r.later.countedReadUntil = time.Time{}
 	err := r.visitAbsentKeys(ctx, ranges, listed, func(_ context.Context, keys []string) error {
-		for index := 0; isPartition && index < len(keys); index++ {
-			counted.add(keys[index])
+		for _, key := range keys {
+			counted.add(key)
 		}
 		if count += len(keys); count <= deleteGroupSize {
 			group = append(group, keys...)
@@ -73,8 +82,8 @@ func (r *round) deleteAbsentKeys(ctx context.Context, ranges []tile.SlideRange, 
 	if err == nil && count > deleteGroupSize {
 		group = nil
 		err = r.visitAbsentKeys(ctx, ranges, listed, func(ctx context.Context, keys []string) (err error) {
-			// All groups then share one wait for the other partitions. A key that has vanished since is in a later round.
-			if isPartition && count <= maxKeySetSize {
+			// All groups then share one wait for new names. A key that has vanished since is in a later round.
+			if count <= maxKeySetSize {
 				keys = slices.DeleteFunc(keys, func(key string) bool { return !counted.contains(key) })
 			} else {
 				r.later.countedReadUntil = time.Time{}
@@ -137,7 +146,7 @@ func (r *round) deleteGroup(ctx context.Context, listedKeys []string) error {
 	}, func(ctx context.Context) error { return r.deleteKeys(ctx, markers) }); err != nil {
 		return err
 	}
-	return r.deleteAfterPartitions(ctx, keys)
+	return r.deleteUnlessRenamed(ctx, keys)
 }
 
 func (r *round) getRelativeKeys(keys []string) []string {
@@ -194,24 +203,23 @@ func (r *round) findStaleMarkers(ctx context.Context, keys []string) ([]string, 
 // found absent may have been renamed to one of them.
 func (r *round) copyLaterChanges(ctx context.Context) error {
 	for {
-		page, _, err := r.readChanges(ctx, r.later.cursor)
+		page, _, err := r.readPartitionChanges(ctx, r.Partition.Index, r.later.cursor)
 		if err != nil {
 			return err
 		} else if !page.HasMore && page.CompleteUntil.IsZero() && r.scan != nil && r.scan.IsConfirmed {
 			return errors.New("a shard of the source has not published its changes")
 		}
-		changed, incompleteCount := r.newRangeSet(), len(r.incomplete)
+		incompleteCount := len(r.incomplete)
 		for _, change := range page.Changes {
-			r.later.localities[tile.GetLocalityPrefix(change.Slide)], r.later.hasPurge = true, r.later.hasPurge || change.IsPurge
-			if !change.IsPurge && change.Event != client.EventDeleted {
-				changed.addChange(change)
+			if r.later.localities[tile.GetLocalityPrefix(change.Slide)] = true; change.IsPurge {
+				r.later.purgedDirectories = mergeDirectories(append(r.later.purgedDirectories, change.Slide), r.SourceLocation.Prefix)
 			}
 		}
 		if r.addIncomplete(page.Changes); len(r.incomplete) > incompleteCount {
 			err = r.saveProgress(ctx)
 		}
 		if err == nil {
-			err = r.copyRanges(ctx, changed.ranges, keySet{}, ignoreMarker)
+			err = r.copyRanges(ctx, r.getPutRanges(page.Changes), keySet{}, ignoreMarker)
 		}
 		if err != nil {
 			return err
@@ -256,7 +264,7 @@ func (r *round) deleteKeys(ctx context.Context, keys []string) error {
 
 // isConfirmedDelete reports whether the source has lacked key since before the operator asked for the round's scan.
 func (r *round) isConfirmedDelete(key string) bool {
-	if r.scan == nil || !r.scan.IsConfirmed || r.later.hasPurge || r.later.localities[tile.GetLocalityPrefix(key)] {
+	if r.scan == nil || !r.scan.IsConfirmed || r.later.mayHaveChanged(key) {
 		return false
 	}
 	for _, scan := range r.progress.DeleteScans {

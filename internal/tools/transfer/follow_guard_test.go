@@ -344,3 +344,21 @@ func testEarlierRecordIsScanned(p *sitePair) {
 	p.startFollower(nil)
 	p.requireMirror()
 }
+
+// The reset confirms the delete of the first slide only. No follower runs during the later ones.
+func testDeletesAfterAResetAreCounted(p *sitePair) {
+	p.fillSlides("s%d/", 0, 10)
+	p.copyOnce(lowerGuard)
+	p.deletePrefix("s0/")
+	p.resetBackup()
+	for slide := 1; slide < 9; slide++ {
+		p.deletePrefix(fmt.Sprintf("s%d/", slide))
+	}
+	_, err := readFeedEnd(p.t.Context(), p.main.store, Location{Bucket: p.bucket})
+	requireNoError(p.t, err)
+	p.startFollower(lowerGuard)
+	p.requireSuspension("lost over half")
+	if count := len(p.listVersions(p.backup, "")); count < 5*guardedSlideSize {
+		p.t.Fatalf("the backup has kept %d of 1000 tiles, expected at least half", count)
+	}
+}

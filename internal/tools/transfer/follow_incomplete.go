@@ -10,10 +10,8 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/tools/s3client"
 )
 
 // This file maintains the incomplete slides that the backup's status names.
@@ -67,16 +65,23 @@ func (f *follower) removeFinished(ctx context.Context, changes []client.Change) 
 	slides := slices.DeleteFunc(slices.Collect(maps.Keys(f.incomplete)), func(slide string) bool {
 		return !slices.ContainsFunc(directories, func(directory string) bool { return strings.HasPrefix(slide, directory) })
 	})
-	found, failures := make([]*s3client.Entry, len(slides)), make([]error, len(slides))
-	sched.RunLimited(sched.Real{}, len(slides), f.RequestCount, func(index int) {
-		found[index], failures[index] = f.Source.FindEntry(ctx, replaceDirectory(slides[index], f.Destination.Prefix, f.SourceLocation.Prefix))
-	})
-	for index, slide := range slides {
-		if found[index] == nil && failures[index] == nil {
-			delete(f.incomplete, slide)
+	// Unlike a listing, this request adds no purged name to the source's audit log.
+	for batch := range slices.Chunk(slides, tile.MaxSlideStateCount) {
+		names := make([]string, len(batch))
+		for index, slide := range batch {
+			names[index] = replaceDirectory(slide, f.Destination.Prefix, f.SourceLocation.Prefix)
+		}
+		states, err := readSlideStates(ctx, sourceSlides{f.Source}, "", names)
+		if err != nil {
+			return err
+		}
+		for index, state := range states {
+			if state.TileCount == 0 && !state.HasMarker || state.TileCount == unknownTileCount && state.Version == "" {
+				delete(f.incomplete, batch[index])
+			}
 		}
 	}
-	return cmp.Or(failures...)
+	return nil
 }
 
 // listIncomplete sets the stored list: the slides with a failed tile, and then the most recent others. It forgets the rest.

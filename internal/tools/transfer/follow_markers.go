@@ -80,16 +80,6 @@ func (r *round) listParts(ctx context.Context, slide string) ([]tile.SlideRange,
 
 // areRangesCopied reports whether the destination has the source's tiles in ranges, apart from markers. It writes nothing.
 func (r *round) areRangesCopied(ctx context.Context, ranges []tile.SlideRange) (bool, error) {
-	for entries, err := range r.importer.listChangedObjects(ctx, ranges, keySet{}) {
-		if err != nil {
-			return false, err
-		}
-		entries = slices.DeleteFunc(entries, func(entry s3client.Entry) bool { return tile.IsCompletionMarker(entry.Key) })
-		// Under a hold or a retention, the copy of an equal put keeps its time for good.
-		copies, err := r.importer.planCopies(ctx, entries)
-		if err != nil || slices.ContainsFunc(copies, func(planned objectCopy) bool { return !planned.hasContent }) {
-			return false, err
-		}
-	}
-	return true, nil
+	uncopied, err := r.findUncopiedRanges(ctx, ranges, func(s3client.Entry) {})
+	return len(uncopied) == 0 && err == nil, err
 }

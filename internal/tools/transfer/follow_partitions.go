@@ -4,19 +4,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"stripeseal/client"
-	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
 )
 
-// A key that the source lacks may have been renamed into another partition. So its delete waits until every partition has
-// copied the puts from before it was found absent. Those copies wait for no delete, so the partitions cannot deadlock.
+// This file has the wait of a delete for the puts of other partitions. Those wait for no delete, and a waiting partition
+// continues to copy its own, so the partitions cannot deadlock.
 
 const (
 	// A round waits for at least minPartitionWaitFactor intervals, and polls partitionPollCount times in each.
@@ -24,7 +20,7 @@ const (
 	maxPartitionTimeout                        = time.Hour
 )
 
-var errPartitionBehind = fmt.Errorf("%w: another partition has not copied the earlier puts, which may have a new name of this tile", errWaiting)
+var errPartitionBehind = fmt.Errorf("%w: the earlier puts, which may have a new name of this tile, have not all been tried", errWaiting)
 
 // partitionWait adapts the timeout of a round to the rounds of the slowest partition.
 type partitionWait struct {
@@ -34,19 +30,14 @@ type partitionWait struct {
 	isStalled bool
 }
 
-// waitForPartitions follows copyLaterChanges. It returns errPartitionBehind unless keys may be deleted.
-func (r *round) waitForPartitions(ctx context.Context, keys []string) error {
-	if r.Partition.Count <= 1 || len(keys) == 0 {
+// waitForPartitions follows copyLaterChanges. It returns errPartitionBehind unless all have tried the puts up to required.
+func (r *round) waitForPartitions(ctx context.Context, required time.Time) error {
+	if r.later.lastReadUntil.IsZero() {
+		return errPartitionBehind
+	} else if r.Partition.Count <= 1 {
 		return nil
 	}
-	absentAt := r.later.firstReadUntil
-	if r.later.hasPurge || slices.ContainsFunc(keys, func(key string) bool { return r.later.localities[tile.GetLocalityPrefix(key)] }) {
-		absentAt = r.later.countedReadUntil
-	}
-	if absentAt.IsZero() || r.later.lastReadUntil.IsZero() {
-		return errPartitionBehind
-	}
-	if isReached, err := r.waitForReadTime(ctx, absentAt); isReached || err != nil {
+	if isReached, err := r.waitForReadTime(ctx, required); isReached || err != nil {
 		return err
 	}
 	// A new name that the stalled partition has not copied may have been renamed again, into any partition.
@@ -57,19 +48,25 @@ func (r *round) waitForPartitions(ctx context.Context, keys []string) error {
 			}
 		}
 	}
-	return r.copyLaterChanges(ctx)
+	return nil
 }
 
 // waitForReadTime saves this partition's progress, and reports whether all have read the feed up to required in time.
-func (f *follower) waitForReadTime(ctx context.Context, required time.Time) (isReached bool, err error) {
-	wait, startedAt := &f.partitionWait, time.Now()
-	wait.timeout = max(wait.timeout, minPartitionWaitFactor*f.Interval)
-	for {
-		if err := f.saveProgress(ctx); err != nil {
+func (r *round) waitForReadTime(ctx context.Context, required time.Time) (isReached bool, err error) {
+	wait, startedAt := &r.partitionWait, time.Now()
+	wait.timeout = max(wait.timeout, minPartitionWaitFactor*r.Interval)
+	for copiedAt := startedAt; ; {
+		if time.Since(copiedAt) >= r.Interval {
+			if err := r.copyLaterChanges(ctx); err != nil {
+				return false, err
+			}
+			copiedAt = time.Now()
+		}
+		if err := r.saveProgress(ctx); err != nil {
 			return false, err
 		}
-		switch readUntil, elapsed := f.getSummary().ReadUntil, time.Since(startedAt); {
-		case readUntil.IsZero() && !f.getSummary().CompleteUntil.IsZero():
+		switch readUntil, elapsed := r.getSummary().ReadUntil, time.Since(startedAt); {
+		case readUntil.IsZero() && !r.getSummary().CompleteUntil.IsZero():
 			return true, nil // The control leader is of an earlier release, and keeps no ReadUntil.
 		case !readUntil.Before(required):
 			*wait = partitionWait{timeout: max(wait.timeout/2, min(2*elapsed, maxPartitionTimeout))}
@@ -83,53 +80,34 @@ func (f *follower) waitForReadTime(ctx context.Context, required time.Time) (isR
 		select {
 		case <-ctx.Done():
 			return false, context.Cause(ctx)
-		case <-time.After(f.Interval / partitionPollCount):
+		case <-time.After(r.Interval / partitionPollCount):
 		}
 	}
+}
+
+// readPartitionProgress returns the stored progress of a partition, which is empty if that has never run. It is safe for concurrent use.
+func (f *follower) readPartitionProgress(ctx context.Context, index int) (clustermap.FollowerProgress, error) {
+	// This request changes nothing, because the record has another owner.
+	claim := f.claim.Load()
+	other := clustermap.Follower{FollowerName: claim.FollowerName, Source: claim.Source, Owner: rand.Text()}
+	other.Partition = index + 1
+	stored, err := f.store.UpdateFollower(ctx, protocol.FollowerRequest{Follower: other})
+	return cmp.Or(stored, &clustermap.Follower{}).Progress, err
 }
 
 // checkPartitionCopied returns errPartitionBehind unless the partition with index has nothing to copy.
 func (r *round) checkPartitionCopied(ctx context.Context, index int) error {
-	// This request changes nothing, because the record has another owner.
-	other := clustermap.Follower{FollowerName: r.record.FollowerName, Source: r.record.Source, Owner: rand.Text()}
-	other.Partition = index + 1
-	stored, err := r.store.UpdateFollower(ctx, protocol.FollowerRequest{Follower: other})
-	switch {
-	case err != nil:
-		return err
-	case stored == nil || stored.Progress.IsComparing || stored.Progress.Cursor == "":
-		return errPartitionBehind
+	stored, err := r.readPartitionProgress(ctx, index)
+	if err != nil || stored.IsComparing || stored.Cursor == "" {
+		return cmp.Or(err, errPartitionBehind)
 	}
-	page, err := r.Source.ReadChanges(ctx, client.ChangeOptions{
-		Cursor: stored.Progress.Cursor, Prefix: r.SourceLocation.Prefix, IsSynced: true, PartitionIndex: index, PartitionCount: r.Partition.Count,
-	})
+	page, _, err := r.readPartitionChanges(ctx, index, stored.Cursor)
 	// Its own process handles a cursor that the source refuses.
 	if err != nil || page.CompleteUntil.IsZero() {
 		return cmp.Or(context.Cause(ctx), errPartitionBehind)
 	}
-	changed := r.newRangeSet()
-	for _, change := range page.Changes {
-		if !change.IsPurge && change.Event != client.EventDeleted {
-			changed.addChange(change)
-		}
-	}
-	if isCopied, err := r.areRangesCopied(ctx, changed.ranges); isCopied || err != nil {
+	if isCopied, err := r.areRangesCopied(ctx, r.getPutRanges(page.Changes)); isCopied || err != nil {
 		return err
 	}
 	return errPartitionBehind
-}
-
-// deleteAfterPartitions leaves keys pending while another partition is behind. A scan is repeated instead, because
-// the deletes of pending keys count toward a suspension.
-func (r *round) deleteAfterPartitions(ctx context.Context, keys []string) error {
-	err := r.waitForPartitions(ctx, keys)
-	if err == nil {
-		return r.deleteKeys(ctx, keys)
-	} else if !errors.Is(err, errPartitionBehind) || r.scan != nil {
-		return err
-	}
-	for _, key := range keys {
-		r.addFailure(key, err)
-	}
-	return nil
 }

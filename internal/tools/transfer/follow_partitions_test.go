@@ -71,15 +71,7 @@ func testSecondRenameIntoAPartitionThatHasPassedTheFirst(p *sitePair) {
 	p.putTiles(p.main, "content", names[0])
 	p.waitUntilCurrent()
 	requireNoError(p.t, followers[0].stop(), followers[1].stop(), followers[2].stop())
-	request := protocol.FollowerRequest{Follower: clustermap.Follower{
-		FollowerName: clustermap.FollowerName{Bucket: p.bucket, Partition: 3, PartitionCount: partitionCount}, Owner: "reader",
-	}}
-	third, err := p.backup.store.UpdateFollower(p.t.Context(), request)
-	requireNoError(p.t, err)
-	// A save of the stopped process may still arrive.
-	third.Sequence, third.Progress.ReadUntil = third.Sequence+2, time.Now().Add(time.Hour)
-	_, err = p.backup.store.UpdateFollower(p.t.Context(), protocol.FollowerRequest{Follower: *third})
-	requireNoError(p.t, err)
+	p.setReadUntil(3, partitionCount, time.Now().Add(time.Hour))
 	for index := range 2 {
 		p.putTiles(p.main, "content", names[index+1])
 		p.deleteTiles(names[index])
@@ -91,4 +83,17 @@ func testSecondRenameIntoAPartitionThatHasPassedTheFirst(p *sitePair) {
 	if len(p.listVersions(p.backup, "")) == 0 {
 		p.t.Fatal("the backup has no name of the renamed tile")
 	}
+}
+
+// setReadUntil changes the record of a stopped partition.
+func (p *sitePair) setReadUntil(partition, partitionCount int, readUntil time.Time) {
+	request := protocol.FollowerRequest{Follower: clustermap.Follower{
+		FollowerName: clustermap.FollowerName{Bucket: p.bucket, Partition: partition, PartitionCount: partitionCount}, Owner: "reader",
+	}}
+	stored, err := p.backup.store.UpdateFollower(p.t.Context(), request)
+	requireNoError(p.t, err)
+	// A save of the stopped process may still arrive.
+	stored.Sequence, stored.Progress.ReadUntil = stored.Sequence+2, readUntil
+	_, err = p.backup.store.UpdateFollower(p.t.Context(), protocol.FollowerRequest{Follower: *stored})
+	requireNoError(p.t, err)
 }

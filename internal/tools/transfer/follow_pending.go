@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 )
 
@@ -155,6 +156,21 @@ func (s *pendingSet) hasComparedKey(keys []string) bool {
 		}
 	}
 	return false
+}
+
+func isFailedPut(key string, cause error) bool {
+	_, isDelete := errors.AsType[deleteError](cause)
+	return !isDelete && !errors.Is(cause, errWaiting) && !tile.IsCompletionMarker(key)
+}
+
+// mayHaveFailedPut reports whether the copy of a tile other than a marker may be pending.
+func (s *pendingSet) mayHaveFailedPut() bool {
+	for key, pending := range s.keys {
+		if isFailedPut(key, pending.cause) {
+			return true
+		}
+	}
+	return s.overflow != nil
 }
 
 // hasHeldKey reports whether a legal hold of the destination has denied a copy or a delete.

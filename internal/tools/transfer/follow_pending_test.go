@@ -243,6 +243,7 @@ func testHoldIsSetAgain(p *sitePair) {
 // Three buckets have the credential. The follower of the last one stores it again after its revocation.
 func testSecondFailoverKeepsARevocation(p *sitePair) {
 	const accessKey = "SHAREDBYALLBUCKETS00"
+	p.backup = startSite(p.t) // The failover of any other bucket concerns this credential too.
 	standby := &protocol.Standby{Credentials: map[string]clustermap.Credential{accessKey: {SecretKey: strings.Repeat("s", 16), Verbs: []clustermap.Verb{clustermap.VerbRead}}}}
 	var sequence atomic.Uint64
 	storeStandby := func(bucket string) {
@@ -270,6 +271,13 @@ func testSecondFailoverKeepsARevocation(p *sitePair) {
 	requireEnabled(buckets[2], false)
 	// The last step of a failback.
 	p.backup.administer(p.t, control.AdminRequest{Action: control.ResetBackup, Bucket: buckets[0]})
+	storeStandby(buckets[0])
+	requireEnabled(buckets[0], true)
+	// The same step in the other order, once no bucket is in its failover.
+	for _, bucket := range buckets {
+		p.backup.administer(p.t, control.AdminRequest{Action: control.ResetBackup, Bucket: bucket})
+	}
+	p.backup.administer(p.t, control.AdminRequest{Action: control.RevokeCredential, AccessKey: accessKey})
 	storeStandby(buckets[0])
 	requireEnabled(buckets[0], true)
 }

@@ -12,6 +12,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/tools/progress"
+	"stripeseal/internal/tools/s3client"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -68,6 +69,11 @@ func (f *follower) claimRecord(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if previous == nil && hasTiles && f.Deletes {
+		if presentCursor, err = f.findResetCursor(ctx, record.FollowerName, presentCursor); err != nil {
+			return err
+		}
+	}
 	request := protocol.FollowerRequest{Follower: record, IsClaim: true, ReplacedOwner: &cmp.Or(previous, &clustermap.Follower{}).Owner}
 	if err := startComparison(&request.Follower.Progress, presentCursor); err != nil {
 		return err
@@ -90,12 +96,29 @@ func (f *follower) claimRecord(ctx context.Context) error {
 	return nil
 }
 
+// findResetCursor returns the end of the source's feed at the destination's last reset, or else presentCursor. That reset has
+// confirmed no later delete, so the rounds must find and count those.
+func (f *follower) findResetCursor(ctx context.Context, name clustermap.FollowerName, presentCursor string) (string, error) {
+	stored, err := f.store.UpdateFollower(ctx, protocol.FollowerRequest{Follower: clustermap.Follower{FollowerName: name}, ListsOrigins: true})
+	// Version 3.0 refuses each of the two requests as invalid.
+	if errors.Is(err, client.ErrInvalid) || err == nil && stored.Summary.ResetAt.IsZero() {
+		return presentCursor, nil
+	} else if err != nil {
+		return "", err
+	}
+	page, err := f.Source.ReadChanges(ctx, client.ChangeOptions{Cursor: client.FormatPastCursor(time.Since(stored.Summary.ResetAt)), Prefix: f.SourceLocation.Prefix})
+	if s3client.IsInvalid(err) {
+		return presentCursor, nil
+	}
+	return page.Cursor, err
+}
+
 // loadProgress continues from a cursor that the source must accept before anything is deleted. Only a new record takes
 // the present source for the right one.
 func (f *follower) loadProgress(stored clustermap.FollowerProgress, presentCursor string, isNew, hasTiles bool) error {
 	f.progress, f.scanned, f.incomplete, f.storedStandby = stored, nil, map[string]time.Time{}, nil
 	f.pending, f.protectedRetry, f.pendingHolds, f.pendingRetention = pendingSet{}, protectedRetry{}, map[client.LegalHold]pendingProtection{}, nil
-	f.progress.DiscardedCursor, f.progress.Deletes = "", f.Deletes
+	f.progress.DiscardedCursor, f.progress.Deletes, f.backlogs = "", f.Deletes, map[int]*backlog{}
 	for _, incomplete := range stored.IncompleteSlides {
 		f.incomplete[incomplete.Slide] = incomplete.ChangedAt
 	}

@@ -38,7 +38,6 @@ type round struct {
 	importer *bucketImporter
 	// foundCount is the source's tiles in the changed ranges.
 	foundCount       int64
-	later            laterChanges
 	isCopyingMarkers bool
 
 	mutex sync.Mutex
@@ -55,7 +54,6 @@ type round struct {
 func (f *follower) newRound(ctx context.Context, plan roundPlan) (*round, error) {
 	r := &round{
 		follower: f, roundPlan: plan,
-		later:     laterChanges{cursor: f.roundCursor, localities: map[string]bool{}},
 		unsettled: map[string]bool{}, unfinished: map[string]error{}, protectedDirectories: map[string]bool{},
 	}
 	job := f.BucketImport
@@ -92,6 +90,7 @@ func (r *round) addFailure(key string, err error) {
 	if !r.ownsKey(key) {
 		return // Its own partition retries it.
 	}
+	r.progress.HasFailedPut = r.progress.HasFailedPut || isFailedPut(key, err)
 	isProtected := isDelete && isKeyProtected(err)
 	if isProtected {
 		r.retainedCount++
@@ -144,6 +143,17 @@ func (r *round) applyChanges(ctx context.Context) error {
 }
 
 func (f *follower) newRangeSet() *rangeSet { return &rangeSet{directory: f.SourceLocation.Prefix} }
+
+// getPutRanges returns the ranges of changes that may have a put.
+func (f *follower) getPutRanges(changes []client.Change) []tile.SlideRange {
+	changed := f.newRangeSet()
+	for _, change := range changes {
+		if !change.IsPurge && change.Event != client.EventDeleted {
+			changed.addChange(change)
+		}
+	}
+	return changed.ranges
+}
 
 // mirrorRanges copies before it deletes, so that a renamed tile keeps one name. It passes the markers to addMarker instead.
 func (r *round) mirrorRanges(ctx context.Context, ranges []tile.SlideRange, addMarker func(string, s3client.Entry)) error {

@@ -82,6 +82,7 @@ func (f *follower) addProtectedDirectories(directories []string) {
 }
 
 // scanForDeletes compares the destination's slides with the source until deadline, but at least once.
+// The first wait for new names extends deadline, since the following slides share it.
 func (f *follower) scanForDeletes(ctx context.Context, deadline time.Time) error {
 	retry := &f.protectedRetry
 	if len(f.progress.DeleteScans) > 0 {
@@ -105,7 +106,7 @@ func (f *follower) scanForDeletes(ctx context.Context, deadline time.Time) error
 
 // advanceScans removes each of scans that it has finished. scanned is the rest of the first one's page, or nil.
 func (f *follower) advanceScans(ctx context.Context, scans *[]clustermap.DeleteScan, scanned **client.ChangePage, deadline time.Time) (err error) {
-	for isFirst := true; len(*scans) > 0 && (isFirst || time.Now().Before(deadline)); isFirst = false {
+	for isFirst := true; len(*scans) > 0 && (isFirst || time.Now().Before(deadline.Add(f.later.firstWait))); isFirst = false {
 		scan := (*scans)[0]
 		if *scanned == nil {
 			if *scanned, err = f.listDestinationSlides(ctx, scan.Prefix, scan.Cursor); err != nil {

@@ -15,6 +15,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/transport/protocol"
 )
 
 func TestFollow(t *testing.T) {
@@ -45,12 +46,13 @@ var followTests = map[string]func(*sitePair){
 	"retention": testRetentionFollowsEarlierChanges, "hold-again": testHoldIsSetAgain, "revoked": testSecondFailoverKeepsARevocation,
 	"recovered": testSourceIsReplacedAfterARecovery, "numbered": testNumberedDirectoriesUnderAPrefix, "imported": testImportedTilesAreCurrent,
 	"states": testImportKeepsStates, "mixed": testImportCompletesNoMixedSlide, "export": testExportKeepsStates, "retained-states": testStatesUnderARetention,
-	"late-claim": testLateClaimOfFormerProcess, "known-rename": testKnownBugRenameWhoseCopyFails, "known-lock": testKnownBugLateMetadataUnderALock,
+	"late-claim": testLateClaimOfFormerProcess, "known-rename": testKnownBugThirdRenameBeforeTheCopy, "known-lock": testKnownBugLateMetadataUnderALock,
 	"whole-round": testMassDeleteOfOneRoundSendsNothing, "equal-put": testEqualPutOfAnotherPartition, "upgraded": testEarlierRecordIsScanned,
 	"count": testGuardCountsEachTileOnce, "directory": testDirectoryImportCompletesNoMixedSlide, "late-write": testLateWriteOfFormerOwner, "audit": testFollowerActsAreAudited, "late-metadata": testLateMetadataUnderARetention, "late-change": testSlideChangesDuringItsRound, "multipart": testMultipartObjectUnderARetention,
 	"release": testDeleteWaitsForItsRelease, "suspended": testSuspensionCopiesRevocations,
 	"partition-rename": testRenameIntoAPartitionThatIsBehind, "partition-swap": testPartitionsRenameIntoEachOther,
-	"partition-twice": testSecondRenameIntoAPartitionThatHasPassedTheFirst,
+	"partition-twice": testSecondRenameIntoAPartitionThatHasPassedTheFirst, "partition-rate": testPartitionsShareTheWaitOfTheirDeletes,
+	"rename-fails": testRenameWhoseCopyFails, "rename-twice": testSecondRenameBeforeTheCopy, "after-reset": testDeletesAfterAResetAreCounted,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -120,6 +122,16 @@ func testMarkerFollowsItsSlide(p *sitePair) {
 		}
 		if backup := p.getBackup(); index < partitionCount-1 && backup.LagSeconds != nil {
 			p.t.Fatalf("the backup has a lag with %d of %d partitions", index+1, partitionCount)
+		}
+	}
+	// Each marker that has waited arrives in the next run of its partition.
+	for index := range partitionCount {
+		for slide := range slides {
+			if filter := (protocol.ChangeFilter{PartitionIndex: index, PartitionCount: partitionCount}); filter.IsInPartition(slide) {
+				running := p.startFollower(func(job *Follow) { job.Partition = Partition{Index: index, Count: partitionCount} })
+				p.waitForBackup("the marker of "+slide+" arrives", func(status.Backup) bool { return p.listEvents()[slide] == client.EventCompleted })
+				requireNoError(p.t, running.stop())
+			}
 		}
 	}
 	p.backup.administer(p.t, control.AdminRequest{Action: control.ResetBackup, Bucket: p.bucket})

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -52,28 +51,6 @@ func testKnownBugRepeatedRenames(r *importTrial) {
 	})
 }
 
-// The quota refuses the new name, and only the delete can end that.
-func testKnownBugRenameWhoseCopyFails(p *sitePair) {
-	p.putTiles(p.main, "content", "old/1", "kept/1", "kept/2")
-	running := p.startFollower(nil)
-	p.waitUntilCurrent()
-	requireNoError(p.t, running.stop(), p.backup.store.SetBucketSettings(p.t.Context(), p.bucket, client.BucketSettings{QuotaTileCount: new(int64(1))}))
-	p.waitForBackup("the quota is reached", func(status.Backup) bool {
-		_, err := p.backup.store.Put(p.t.Context(), p.bucket, client.Tile{Key: "kept/1", Data: []byte("content")})
-		return errors.Is(err, client.ErrQuotaExceeded)
-	})
-	p.putTiles(p.main, "content", "new/1")
-	p.deleteTiles("old/1")
-	p.startFollower(nil)
-	p.waitForBackup("the copy fails", func(backup status.Backup) bool { return backup.FailedTileCount > 0 })
-	stored := p.listVersions(p.backup, "")
-	knownbug.ExpectFailure(p.t, "has no name", func(t *testing.T) {
-		if stored["old/1"] == "" && stored["new/1"] == "" {
-			t.Error("the backup has no name of the renamed tile")
-		}
-	})
-}
-
 func testKnownBugLateMetadataUnderALock(p *sitePair) {
 	const key, graceTime = "s.zarr/zarr.json", time.Second
 	ctx, settings := p.t.Context(), client.BucketSettings{Retention: new(time.Hour), MetadataGraceTime: new(graceTime), IsLocked: true}
@@ -91,6 +68,15 @@ func testKnownBugLateMetadataUnderALock(p *sitePair) {
 	knownbug.ExpectFailure(p.t, "is denied", func(t *testing.T) {
 		if backup.FailedTileCount > 0 {
 			t.Error("the overwrite from the source's grace time is denied")
+		}
+	})
+}
+
+func testKnownBugThirdRenameBeforeTheCopy(p *sitePair) {
+	hasName := p.renameDuringARound(3)
+	knownbug.ExpectFailure(p.t, "has no name", func(t *testing.T) {
+		if !hasName {
+			t.Error("the backup has no name of the renamed tile")
 		}
 	})
 }

@@ -242,3 +242,29 @@ func TestDirectoryFollowsItsSubdirectories(t *testing.T) {
 	requireNoError(t, os.Symlink("pixels", filepath.Join(config.Directory, "case/a/b/link")))
 	requireCompletions(t, Config{Directory: config.Directory}, "p/case/d/")
 }
+
+func TestImageJStackNeedsAllItsImages(t *testing.T) {
+	for cutSize, expected := range map[int]bool{0: true, 3: false, 60: true, 61: false} {
+		if isWhole := isWholeTIFF(newSection([]byte(imageJStack[:len(imageJStack)-cutSize]))); isWhole != expected {
+			t.Errorf("without its last %d bytes, the stack is whole: %t, expected %t", cutSize, isWhole, expected)
+		}
+	}
+}
+
+func TestDownloadOfTheAWSCLIIsTemporary(t *testing.T) {
+	for name, expected := range map[string]bool{
+		"S.czi.4427641B": true, "S.ome.tf8.12345678": true, "1.dcm.0123abcd": true, "IM0001.Be1B91C7": true,
+		"1.2.840.10008.20260101": false, "tile.0123abcd": false, "S.czi": false,
+	} {
+		if isTemporaryName(name) != expected {
+			t.Errorf("the name %q is temporary: %t, expected %t", name, !expected, expected)
+		}
+	}
+}
+
+func TestTruncationIsRecognizedUnderEachExtension(t *testing.T) {
+	for name, content := range map[string]string{"S.ome.tf2": wholeTIFF, "S.ome.TF8": wholeTIFF, "S.jpe": wholeJPEG, "S.j2c": "\xff\x4f\xff\x51pixels\xff\xd9"} {
+		requireCompletions(t, Config{Directory: createDirectory(t, map[string]string{"case/" + name: content})}, "p/case/")
+		requireCompletions(t, Config{Directory: createDirectory(t, map[string]string{"case/" + name: content[:len(content)-1]})}, "")
+	}
+}

@@ -21,7 +21,8 @@ const maxTrailerSize = 8 << 20
 
 // imageExtensions are those of the formats that isWholeImage recognizes. NDPI is none, because its offsets wrap around.
 var imageExtensions = []string{
-	".jpeg", ".jpg", ".png", ".webp", ".jp2", ".j2k", ".avif", ".heic", ".tif", ".tiff", ".btf", ".svs", ".scn", ".bif", ".qptiff",
+	".jpeg", ".jpg", ".jpe", ".jfif", ".png", ".webp", ".jp2", ".j2k", ".j2c", ".jpc", ".jpx", ".jpf", ".jph", ".avif", ".heic", ".heif", ".hif",
+	".tif", ".tiff", ".btf", ".tf2", ".tf8", ".ptif", ".svs", ".scn", ".bif", ".qptiff",
 }
 
 func hasImageExtension(key string) bool {

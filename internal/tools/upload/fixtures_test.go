@@ -43,6 +43,11 @@ var (
 		"\xe0\x7f\x10\x00OB\x00\x00\xff\xff\xff\xff\xfe\xff\x00\xe0\x06\x00\x00\x00pixels\xfe\xff\xdd\xe0\x00\x00\x00\x00")
 	wholeTIFF = "II*\x00" + encodeNumbers(uint32(8), uint16(2), []uint16{tagTileOffsets, 4}, []uint32{1, 38},
 		[]uint16{tagTileSizes, 4}, []uint32{1, 6, 0}) + "pixels"
+	// imageJStack has two images and one IFD. imageJImage ends with a private field.
+	imageJStack = "II*\x00" + encodeNumbers(uint32(8), uint16(3), []uint16{tagDescription, 2}, []uint32{20, 50}, []uint16{tagStripOffsets, 4}, []uint32{1, 70},
+		[]uint16{tagStripSizes, 4}, []uint32{1, 60, 0}) + "ImageJ=1.5\nimages=2\n" + strings.Repeat("pixels", 20)
+	imageJImage = "II*\x00" + encodeNumbers(uint32(8), uint16(3), []uint16{tagStripOffsets, 4}, []uint32{1, 50}, []uint16{tagStripSizes, 4}, []uint32{1, 6},
+		[]uint16{tagImageJMetadata, 1}, []uint32{8, 56, 0}) + "pixels" + "IJIJlabl"
 )
 
 // newArrayFiles returns a version 3 array of two chunks, each with two elements.
@@ -87,6 +92,17 @@ func newDescribedSlides() map[string]map[string]string {
 		"JPEG with a thumbnail": mergeFiles(newDeepZoomFiles(), map[string]string{"S_files/1/1_0.jpeg": thumbnailJPEG}),
 		"one level of TIFF": {
 			"S.dzi": `<Image Format="tif" TileSize="4"><Size Width="8" Height="4"/></Image>`, "S_files/0/0_0.tif": wholeTIFF, "S_files/0/1_0.tif": wholeTIFF,
+		},
+		"ImageJ": {
+			"S.dzi": `<Image Format="tif" TileSize="4"><Size Width="8" Height="4"/></Image>`, "S_files/0/0_0.tif": wholeTIFF, "S_files/0/1_0.tif": imageJImage,
+		},
+		"IIIF with a region of half a pixel": {
+			"S/info.json":                `{"protocol": "http://iiif.io/api/image", "width": 9, "height": 4, "tiles": [{"width": 4, "scaleFactors": [2, 4]}]}`,
+			"S/0,0,8,4/4,/0/default.jpg": wholeJPEG, "S/8,0,1,4/1,/0/default.jpg": wholeJPEG, "S/full/3,/0/default.jpg": wholeJPEG,
+		},
+		"IIIF that rounds down": {
+			"S/info.json":                `{"protocol": "http://iiif.io/api/image", "width": 9, "height": 4, "tiles": [{"width": 4, "scaleFactors": [2, 4]}]}`,
+			"S/0,0,8,4/4,/0/default.jpg": wholeJPEG, "S/full/2,/0/default.jpg": wholeJPEG,
 		},
 		"Zoomify": {
 			"S/ImageProperties.xml":  `<IMAGE_PROPERTIES WIDTH="2" HEIGHT="1" NUMTILES="3" TILESIZE="1"/>`,

@@ -1,7 +1,7 @@
 package upload
 
 import (
-	"context"
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -19,124 +20,162 @@ import (
 	"stripeseal/internal/base/tile"
 )
 
-// This file keeps a watch from uploading again what was deleted or purged in the cluster, also after a restart.
+// This file stores which files a watch has uploaded.
 
 const (
-	// A record is removed once its slide has been out of the directory for historyExpiry.
-	historyExpiry      = 30 * 24 * time.Hour
-	historySweepPeriod = time.Hour
-	fileHashSize       = 8
+	// An entry is removed once its file has been out of the directory for historyExpiry. historyPeriod is the time between
+	// two updates of its SeenAt, and between two removals.
+	historyExpiry, historyPeriod = 30 * 24 * time.Hour, 24 * time.Hour
+	// recordExtension is absent in a record of the former format, which has only the versions of the files of one slide.
+	recordExtension = ".files"
 )
 
-var errDeleted = errors.New("files were deleted in the cluster after their upload; to send them again, run upload without --watch")
-
-// metadataExtensions are in lower case.
-var metadataExtensions = []string{".xml", ".json", ".zmetadata", ".ini", ".txt", ".csv", ".log", ".yaml", ".yml", ".html"}
-
-// mayHavePixels is false for descriptors and metadata, which can change without a new scan, or stay unchanged in one.
-func mayHavePixels(member *file) bool {
-	return !tile.IsDescriptor(member.key) && !slices.Contains(metadataExtensions, strings.ToLower(filepath.Ext(member.key)))
+// history is a directory with a record for each tile.GetSlide, which unlike the slide of a scan depends on no other file.
+// It has no names.
+type history struct {
+	directory string
+	// mutex is held during each read and update. The slides of single files share lastRecord, which is immutable.
+	mutex      sync.Mutex
+	lastPath   string
+	lastRecord historyRecord
 }
 
-// history is a directory with a record for each slide: the hashes of the file versions that were stored. It has no names.
-type history string
+// historyEntry describes a file that was stored. SeenAt is in Unix seconds, and the other fields are hashes.
+type historyEntry struct {
+	KeyAndSize, Version, ETag uint64
+	SeenAt                    int64
+}
 
-type fileHashSet map[uint64]bool
+// historyRecord is keyed by historyEntry.KeyAndSize.
+type historyRecord map[uint64]historyEntry
 
 func (v fileVersion) computeHash() uint64 {
 	return xxh3.Hash(fmt.Appendf(nil, "%d %d %s", v.size, v.modifiedAt, v.key))
 }
 
-func (h history) getRecordPath(name string) string {
-	return filepath.Join(string(h), fmt.Sprintf("%x", sha256.Sum256([]byte(name))))
+func (f *file) newHistoryEntry() historyEntry {
+	return historyEntry{KeyAndSize: fileVersion{key: f.key, size: f.size}.computeHash(), Version: f.computeHash(), ETag: xxh3.HashString(f.etag)}
 }
 
-func (h history) readRecord(name string) (fileHashSet, error) {
-	content, err := os.ReadFile(h.getRecordPath(name))
+func (h *history) getPath(name string) string {
+	return filepath.Join(h.directory, fmt.Sprintf("%x", sha256.Sum256([]byte(name))))
+}
+
+// groupByRecord is keyed by the path of each record.
+func (h *history) groupByRecord(files []*file) map[string][]*file {
+	bySlide, byPath := map[string][]*file{}, map[string][]*file{}
+	for _, member := range files {
+		slide := tile.GetSlide(member.key)
+		bySlide[slide] = append(bySlide[slide], member)
+	}
+	for slide, members := range bySlide {
+		byPath[h.getPath(slide)+recordExtension] = members
+	}
+	return byPath
+}
+
+// readValues returns nothing for a missing file.
+func readValues[Value any](path string) ([]Value, error) {
+	content, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	record := fileHashSet{}
-	for ; len(content) >= fileHashSize; content = content[fileHashSize:] {
-		record[binary.LittleEndian.Uint64(content)] = true
-	}
-	return record, nil
+	values := make([]Value, len(content)/binary.Size(new(Value)))
+	return values, binary.Read(bytes.NewReader(content), binary.LittleEndian, values)
 }
 
-func (h history) writeRecord(name string, record fileHashSet) error {
-	path := h.getRecordPath(name)
+// readRecord needs h.mutex.
+func (h *history) readRecord(path string) (historyRecord, error) {
+	if path != h.lastPath {
+		entries, err := readValues[historyEntry](path)
+		if err != nil {
+			return nil, err
+		}
+		h.lastPath, h.lastRecord = path, historyRecord{}
+		for _, entry := range entries {
+			h.lastRecord[entry.KeyAndSize] = entry
+		}
+	}
+	return h.lastRecord, nil
+}
+
+// findEntries returns the entries with the key and the size of a tile of found.
+func (h *history) findEntries(found *slide) (map[*file]historyEntry, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	versions, err := readValues[uint64](h.getPath(found.name))
+	slices.Sort(versions)
+	entries := map[*file]historyEntry{}
+	for path, members := range h.groupByRecord(found.listTiles()) {
+		record, failure := h.readRecord(path)
+		err = errors.Join(err, failure)
+		for _, member := range members {
+			present := member.newHistoryEntry()
+			if entry, isRecorded := record[present.KeyAndSize]; isRecorded {
+				entries[member] = entry
+			} else if _, isRecorded := slices.BinarySearch(versions, present.Version); isRecorded {
+				entries[member] = present
+			}
+		}
+	}
+	return entries, err
+}
+
+// updateRecord writes the record at path, if update changes it.
+func (h *history) updateRecord(path string, update func(historyRecord)) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	previous, err := h.readRecord(path)
+	if err != nil {
+		return err
+	}
+	record := maps.Clone(previous)
+	if update(record); maps.Equal(record, previous) {
+		return nil
+	}
+	if h.lastPath = ""; len(record) == 0 {
+		return os.Remove(path)
+	}
 	output, err := os.Create(path + ".tmp")
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(binary.Write(output, binary.LittleEndian, slices.Collect(maps.Keys(record))), output.Sync(), output.Close()); err != nil {
+	if err := errors.Join(binary.Write(output, binary.LittleEndian, slices.Collect(maps.Values(record))), output.Sync(), output.Close()); err != nil {
 		return err
 	}
 	return os.Rename(output.Name(), path)
 }
 
-// removeExpiredRecords takes the slides that the directory has. A failure only delays the removal.
-func (h history) removeExpiredRecords(present map[string]*watchedSlide) {
-	for name := range present {
-		_ = os.Chtimes(h.getRecordPath(name), time.Time{}, time.Now())
-	}
-	entries, _ := os.ReadDir(string(h))
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > historyExpiry {
-			_ = os.Remove(filepath.Join(string(h), entry.Name()))
-		}
-	}
-}
-
-// uploadWatchedGroup is uploadGroup without the files that were deleted after an earlier upload.
-func (u *uploader) uploadWatchedGroup(ctx context.Context, slides []*slide) error {
-	records, tiles := make([]fileHashSet, len(slides)), make([][]*file, len(slides))
-	var recorded []*file
-	for index, found := range slides {
-		record, err := u.history.readRecord(found.name)
-		found.setError(err)
-		records[index], tiles[index] = record, found.listTiles()
-		unchanged := selectFiles(tiles[index], func(member *file) bool { return record[member.computeHash()] })
-		// A slide in which all pixel files were replaced is a new scan. Its old one is deleted to make room for it.
-		isNewScan := len(unchanged) < len(record) && slices.ContainsFunc(tiles[index], mayHavePixels) && !slices.ContainsFunc(unchanged, mayHavePixels)
-		if !isNewScan || found.mayHoldOtherSlides() {
-			recorded = append(recorded, unchanged...)
-		}
-	}
-	if err := u.runBatches(ctx, recorded, u.compareFiles); err != nil {
-		return err
-	}
-	for _, found := range slides {
-		if found.isDeleted = slices.ContainsFunc(found.files, isAbsent); found.isDeleted {
-			isShared := !found.isOneSpecimen()
-			found.withheldReason = errDeleted
-			found.files = slices.DeleteFunc(found.files, func(member *file) bool { return !isShared || isAbsent(member) })
-			u.AddNotice("skipped %q, because %v", found.name, errDeleted)
-		}
-	}
-	err := u.uploadGroup(ctx, slides)
-	for index, found := range slides {
-		isStored := err == nil && found.getError() == nil && !found.isDeleted
-		if err := u.history.updateRecord(found.name, records[index], tiles[index], isStored); err != nil {
-			u.AddNotice("a restart may upload %q again: %v", found.name, err)
-		}
+// recordFiles notes that files are in the directory at now. It adds those that isStored selects.
+func (h *history) recordFiles(files []*file, now time.Time, isStored func(*file) bool) (err error) {
+	for path, members := range h.groupByRecord(files) {
+		err = errors.Join(err, h.updateRecord(path, func(record historyRecord) {
+			for _, member := range members {
+				present := member.newHistoryEntry()
+				entry, isRecorded := record[present.KeyAndSize]
+				if isStored(member) && entry.Version != present.Version {
+					entry, isRecorded = present, true
+				}
+				if entry.SeenAt = now.Truncate(historyPeriod).Add(historyPeriod).Unix(); isRecorded {
+					record[entry.KeyAndSize] = entry
+				}
+			}
+		}))
 	}
 	return err
 }
 
-// updateRecord replaces record if all tiles are stored, and otherwise adds those that were sent.
-func (h history) updateRecord(name string, record fileHashSet, tiles []*file, isStored bool) error {
-	updated := fileHashSet{}
-	if !isStored {
-		maps.Copy(updated, record)
-	}
-	for _, member := range tiles {
-		if isStored || member.isSent {
-			updated[member.computeHash()] = true
+// removeExpiredEntries follows recordFiles for all present files. A failure only delays the removal.
+func (h *history) removeExpiredEntries(now time.Time) {
+	cutoff := now.Add(-historyExpiry)
+	names, _ := os.ReadDir(h.directory)
+	for _, name := range names {
+		if path := filepath.Join(h.directory, name.Name()); strings.HasSuffix(path, recordExtension) {
+			_ = h.updateRecord(path, func(record historyRecord) {
+				maps.DeleteFunc(record, func(_ uint64, entry historyEntry) bool { return entry.SeenAt < cutoff.Unix() })
+			})
+		} else if info, err := name.Info(); err == nil && info.ModTime().Before(cutoff) {
+			_ = os.Remove(path)
 		}
 	}
-	if maps.Equal(updated, record) {
-		return nil
-	}
-	return h.writeRecord(name, updated)
 }

@@ -29,9 +29,12 @@ var (
 		".ds_store", ".spotlight-v100", ".trashes", ".fseventsd", "__macosx", "lost+found", "@eadir",
 	}
 	temporaryExtensions = []string{".tmp", ".temp", ".part", ".partial", ".filepart", ".__lock", ".crdownload"}
-	// temporaryPattern matches the names with which rsync and the AWS CLI write a file.
-	temporaryPattern = regexp.MustCompile(`^\..+\.[[:alnum:]]{6}$|^\.~tmp~$|^\.rsync-partial$|\.(?i:dcm|svs|tiff?|ndpi|dat|ets|jpe?g|png)\.[[:xdigit:]]{8}$`)
-	fingerprintSeed  = maphash.MakeSeed()
+	dataExtensions      = []string{".dcm", ".dat", ".ets"}
+	// temporaryPattern matches the names with which rsync writes a file.
+	temporaryPattern = regexp.MustCompile(`^\..+\.[[:alnum:]]{6}$|^\.~tmp~$|^\.rsync-partial$`)
+	// downloadPattern matches the extension that the AWS CLI appends during a download.
+	downloadPattern = regexp.MustCompile(`^\.[[:xdigit:]]{8}$`)
+	fingerprintSeed = maphash.MakeSeed()
 )
 
 func isSystemName(name string) bool {
@@ -39,8 +42,13 @@ func isSystemName(name string) bool {
 }
 
 func isTemporaryName(name string) bool {
-	return slices.Contains(temporaryExtensions, strings.ToLower(filepath.Ext(name))) ||
-		(name[0] == '.' || strings.Count(name, ".") > 1) && temporaryPattern.MatchString(name)
+	extension := filepath.Ext(name)
+	if downloadPattern.MatchString(extension) {
+		// A UID, a date or a hash can end so too, but mixes no cases, and follows no extension of an image.
+		stem, hasBothCases := strings.TrimSuffix(name, extension), extension != strings.ToLower(extension) && extension != strings.ToUpper(extension)
+		return hasBothCases || hasImageExtension(stem) || tile.HasWholeSlideExtension(stem) || slices.Contains(dataExtensions, strings.ToLower(filepath.Ext(stem)))
+	}
+	return slices.Contains(temporaryExtensions, strings.ToLower(extension)) || name[0] == '.' && temporaryPattern.MatchString(name)
 }
 
 // source is the location of a slide.

@@ -123,7 +123,8 @@ func (f *file) checkComparison() {
 	}
 }
 
-func (u *uploader) checkStoredFiles(ctx context.Context, batch []*file) error {
+// computeETags sets the etag of each file, or the error of its slide.
+func (u *uploader) computeETags(ctx context.Context, batch []*file) {
 	sourcefile.RunConcurrently(len(batch), func(index int) {
 		if member := batch[index]; member.isLarge() {
 			member.slide.setError(member.visitParts(ctx, u.bodySlots, func(context.Context, int, []byte, []byte) error { return nil }))
@@ -131,6 +132,10 @@ func (u *uploader) checkStoredFiles(ctx context.Context, batch []*file) error {
 			member.readContent()
 		}
 	})
+}
+
+func (u *uploader) checkStoredFiles(ctx context.Context, batch []*file) error {
+	u.computeETags(ctx, batch)
 	if err := u.compareFiles(ctx, batch); err != nil {
 		return err
 	}

@@ -3,19 +3,28 @@ package upload
 import (
 	"encoding/binary"
 	"io"
+	"regexp"
 	"slices"
+	"strconv"
 )
 
 // The tags of TIFF that locate data.
 const (
-	tagStripOffsets = 273
-	tagStripSizes   = 279
-	tagTileOffsets  = 324
-	tagTileSizes    = 325
-	tagSubIFDs      = 330
-	tagFirstPrivate = 32768
-	tagICCProfile   = 34675
+	tagDescription    = 270
+	tagStripOffsets   = 273
+	tagStripSizes     = 279
+	tagTileOffsets    = 324
+	tagTileSizes      = 325
+	tagSubIFDs        = 330
+	tagFirstPrivate   = 32768
+	tagICCProfile     = 34675
+	tagImageJSizes    = 50838
+	tagImageJMetadata = 50839
 )
+
+const maxImageJHeaderSize, maxPaddingSize = 64, 16
+
+var imageJPattern = regexp.MustCompile(`^ImageJ=.*\nimages=(\d{1,9})\n`)
 
 // tiffTypeSizes has the size of a value of each field type.
 var tiffTypeSizes = map[int64]int64{1: 1, 2: 1, 3: 2, 4: 4, 5: 8, 6: 1, 7: 1, 8: 2, 9: 4, 10: 8, 11: 4, 12: 8, 13: 4, 16: 8, 17: 8, 18: 8}
@@ -75,15 +84,18 @@ func (r tiffReader) checkIFD(offset int64) (linked []int64, isWhole bool) {
 	if entries == nil {
 		return nil, false
 	}
+	var imageCount int64
 	for ; int64(len(entries)) >= entrySize; entries = entries[entrySize:] {
 		tag, typeSize := r.decodeNumber(entries[:2]), tiffTypeSizes[r.decodeNumber(entries[2:4])]
 		size, value := typeSize*r.decodeNumber(entries[4:4+r.offsetSize]), entries[4+r.offsetSize:entrySize]
-		if size <= 0 || tag >= tagFirstPrivate && tag != tagICCProfile {
+		if size <= 0 || tag >= tagFirstPrivate && tag != tagICCProfile && tag != tagImageJSizes && tag != tagImageJMetadata {
 			continue
 		} else if size > r.offsetSize && size > r.content.Size()-r.decodeNumber(value) {
 			return nil, false
 		}
 		switch tag {
+		case tagDescription:
+			imageCount = parseImageJCount(readRange(r.content, r.decodeNumber(value), min(size, maxImageJHeaderSize)))
 		case tagStripOffsets, tagStripSizes, tagTileOffsets, tagTileSizes, tagSubIFDs:
 			if size > r.offsetSize {
 				value = readRange(r.content, r.decodeNumber(value), size)
@@ -99,5 +111,20 @@ func (r tiffReader) checkIFD(offset int64) (linked []int64, isWhole bool) {
 			return nil, false
 		}
 	}
-	return append(numbers[tagSubIFDs], r.decodeNumber(entries)), true
+	next := r.decodeNumber(entries)
+	// A large ImageJ stack has one IFD, after the header, and its images follow the first. A copy of that image alone may keep the description.
+	if isOnlyIFD := offset == 2*r.offsetSize && next == 0; isOnlyIFD && imageCount > 1 && len(offsets) == 1 && len(sizes) == 1 {
+		if dataSize := r.content.Size() - offsets[0]; dataSize > sizes[0]+maxPaddingSize && dataSize/imageCount < sizes[0] {
+			return nil, false
+		}
+	}
+	return append(numbers[tagSubIFDs], next), true
+}
+
+// parseImageJCount returns the images that the description of an ImageJ stack states, or 0.
+func parseImageJCount(description []byte) (count int64) {
+	if match := imageJPattern.FindSubmatch(description); match != nil {
+		count, _ = strconv.ParseInt(string(match[1]), 10, 64) // The pattern admits no overflow.
+	}
+	return count
 }

@@ -66,9 +66,14 @@ func (i *inspection) checkIIIF() error {
 	}
 	// Versions and writers spell a size differently, so a region has one image for each scale factor that implies it.
 	wholeRegion, imageCounts, format := fmt.Sprintf("0,0,%d,%d", image.Width, image.Height), map[string]int{}, "jpg"
+	hasSize, roundsUp := map[string]bool{}, false
 	for _, found := range i.listTiles() {
 		if names := strings.Split(found.key[len(i.name):], "/"); len(names) == 4 && iiifSizePattern.MatchString(names[1]) {
-			imageCounts[strings.Replace(names[0], "full", wholeRegion, 1)]++
+			region := strings.Replace(names[0], "full", wholeRegion, 1)
+			imageCounts[region]++
+			hasSize[region+"/"+names[1]] = true
+			// Each of image.Sizes may be rounded in its own way.
+			roundsUp = roundsUp || (region != wholeRegion || len(image.Sizes) == 0) && isRoundedUp(region, names[1])
 			format = strings.TrimPrefix(path.Ext(found.key), ".")
 		}
 	}
@@ -78,19 +83,27 @@ func (i *inspection) checkIIIF() error {
 	} else if len(image.Tiles) == 0 {
 		i.addUndescribed("its descriptor %q has no tiles", key)
 	}
+	isCounted := map[string]bool{}
 	for _, grid := range image.Tiles {
 		for _, factor := range grid.ScaleFactors {
 			width, height := grid.Width*factor, cmp.Or(grid.Height, grid.Width)*factor
 			if min(width, height) <= 0 {
 				return fmt.Errorf("its descriptor %q has a tile size or scale factor that is not positive", key)
 			}
-			if factor > max(image.Width, image.Height) {
-				continue
-			}
-			// A writer that rounds down has no region of less than a pixel at the edge.
-			for top := 0; top <= max(image.Height-factor, 0) && i.absent == nil; top += height {
-				for left := 0; left <= max(image.Width-factor, 0) && i.absent == nil; left += width {
-					region := fmt.Sprintf("%d,%d,%d,%d", left, top, min(width, image.Width-left), min(height, image.Height-top))
+			for top := 0; top < image.Height && i.absent == nil; top += height {
+				for left := 0; left < image.Width && i.absent == nil; left += width {
+					regionWidth, regionHeight := min(width, image.Width-left), min(height, image.Height-top)
+					region := fmt.Sprintf("%d,%d,%d,%d", left, top, regionWidth, regionHeight)
+					name := fmt.Sprintf("%s/%d,", region, divideRoundingUp(regionWidth, factor))
+					if !hasSize[name] {
+						name += fmt.Sprint(divideRoundingUp(regionHeight, factor))
+					}
+					// Scale factors can share an image, and a writer that rounds down has no region of less than a pixel.
+					isTiny := left > 0 && regionWidth < factor || top > 0 && regionHeight < factor || factor > max(image.Width, image.Height)
+					if isCounted[name] || isTiny && !roundsUp {
+						continue
+					}
+					isCounted[name] = hasSize[name]
 					if imageCounts[region]--; imageCounts[region] < 0 {
 						i.addAbsent("its descriptor implies the region %q at the scale factor %d, which is missing", region, factor)
 					}
@@ -99,4 +112,19 @@ func (i *inspection) checkIIIF() error {
 		}
 	}
 	return nil
+}
+
+// isRoundedUp reports whether the width in size results from that of region only by a power of two and rounding up.
+func isRoundedUp(region, size string) (roundsUp bool) {
+	var left, top, regionWidth, regionHeight, width int
+	if _, err := fmt.Sscanf(region+"/"+size, "%d,%d,%d,%d/%d,", &left, &top, &regionWidth, &regionHeight, &width); err != nil {
+		return false
+	}
+	for factor := 1; factor > 0 && factor <= regionWidth; factor *= 2 {
+		if regionWidth/factor == width {
+			return false
+		}
+		roundsUp = roundsUp || divideRoundingUp(regionWidth, factor) == width
+	}
+	return roundsUp
 }

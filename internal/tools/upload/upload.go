@@ -66,7 +66,7 @@ func SendSlides(ctx context.Context, bucket *s3client.Bucket, config Config, obs
 	if isZarrDirectory(path) {
 		root.layout = layoutZarr
 	}
-	u := &uploader{Config: config, Tracker: progress.Tracker{Observer: observer}, bucket: bucket, history: history(config.HistoryDirectory)}
+	u := &uploader{Config: config, Tracker: progress.Tracker{Observer: observer}, bucket: bucket, history: history{directory: config.HistoryDirectory}}
 	u.requestSlots, u.bodySlots = make(chan struct{}, requestConcurrency), make(chan struct{}, requestConcurrency)
 	if config.Watches {
 		u.watchDirectory(ctx, root)

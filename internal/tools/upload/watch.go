@@ -11,6 +11,8 @@ const (
 	scanInterval = time.Second
 	// After rescanInterval, a watch lists an uploaded pyramid again, and repeats a failed slide.
 	rescanInterval = time.Minute
+	// firstSweepDelay lets the history see the files of the directory again, before it forgets any.
+	firstSweepDelay = time.Hour
 )
 
 // watchedSlide is what earlier scans have found of one version of a slide.
@@ -21,6 +23,8 @@ type watchedSlide struct {
 	// attempt is nil unless it is being uploaded.
 	attempt  *slide
 	failedAt time.Time
+	// recordedAt is when the history has last noted its files.
+	recordedAt time.Time
 	// isStored means that an attempt has succeeded, and isWithheld that it has left out the marker. With isDeleted, that is final.
 	isStored, isWithheld, isDeleted bool
 	isReported                      bool
@@ -65,7 +69,7 @@ func (u *uploader) watchDirectory(ctx context.Context, root source) {
 		}
 		return nil
 	})
-	var sweptAt time.Time
+	sweepAt := time.Now().Add(firstSweepDelay)
 	for previous := map[string]*watchedSlide{}; ; {
 		round := &watchRound{groupQueue: queue, previous: previous, current: map[string]*watchedSlide{}}
 		root.visitSlides(round.isSkipped, func(found *slide) bool {
@@ -75,9 +79,9 @@ func (u *uploader) watchDirectory(ctx context.Context, root source) {
 			return ctx.Err() == nil
 		})
 		queue.startGroup()
-		if previous = round.current; ctx.Err() == nil && time.Since(sweptAt) > historySweepPeriod {
-			u.history.removeExpiredRecords(previous)
-			sweptAt = time.Now()
+		if previous = round.current; ctx.Err() == nil && time.Now().After(sweepAt) {
+			u.history.removeExpiredEntries(time.Now())
+			sweepAt = time.Now().Add(historyPeriod)
 		}
 		select {
 		case <-ctx.Done():
@@ -106,6 +110,9 @@ func (r *watchRound) visitSlide(found *slide) (isUploaded bool) {
 	if known == nil || known.fingerprint != found.fingerprint {
 		r.current[found.name] = &watchedSlide{fingerprint: found.fingerprint}
 		return false
+	}
+	if time.Since(known.recordedAt) > historyPeriod && r.history.recordFiles(found.listTiles(), time.Now(), func(*file) bool { return false }) == nil {
+		known.recordedAt = time.Now()
 	}
 	r.unfinished.withholdMarker(found)
 	switch {

@@ -2,10 +2,12 @@ package upload
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -63,6 +65,7 @@ func TestWatchUploadsADeletedSlideOnlyAfterAllPixelsAreReplaced(t *testing.T) {
 	for name, isRewritten := range map[string]func(key string) bool{
 		"descriptor": func(key string) bool { return key == "S.dzi" },
 		"one tile":   func(key string) bool { return key == "S_files/0/0_0.jpeg" },
+		"all times":  func(string) bool { return true },
 		"all tiles":  func(key string) bool { return key != "S.dzi" },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -72,7 +75,9 @@ func TestWatchUploadsADeletedSlideOnlyAfterAllPixelsAreReplaced(t *testing.T) {
 			gateway.runUpload(t, config, `completed "S_files/"`)
 			gateway.deletePrefix("")
 			for key := range files {
-				if isRewritten(key) {
+				if isRewritten(key) && name == "all tiles" {
+					writeFiles(t, config.Directory, map[string]string{key: strings.Replace(files[key], "\xff\xd9", "\x00\xff\xd9", 1)})
+				} else if isRewritten(key) {
 					requireNoError(t, os.Chtimes(filepath.Join(config.Directory, key), time.Time{}, time.Unix(1, 0)))
 				}
 			}
@@ -86,18 +91,51 @@ func TestWatchUploadsADeletedSlideOnlyAfterAllPixelsAreReplaced(t *testing.T) {
 	}
 }
 
-func TestHistoryForgetsOnlySlidesThatHaveLeft(t *testing.T) {
-	records := history(t.TempDir())
-	for _, name := range []string{"present/", "recent/", "expired/"} {
-		requireNoError(t, records.writeRecord(name, fileHashSet{1: true}))
-		if name != "recent/" {
-			requireNoError(t, os.Chtimes(records.getRecordPath(name), time.Time{}, time.Now().Add(-2*historyExpiry)))
-		}
+func TestWatchTellsATouchFromANewScanOfEqualSize(t *testing.T) {
+	t.Parallel()
+	gateway, blank := startFakeGateway(t), "0"
+	files := map[string]string{"case/1.bin": "first scan", "case/2.bin": blank, "shared/a.ndpi": "first scan", "shared/b.ndpi": "first scan"}
+	config := Config{Directory: createDirectory(t, files), Watches: true, IsRenamed: true, HistoryDirectory: t.TempDir()}
+	gateway.runUpload(t, config, `completed "shared/"`)
+	gateway.deletePrefix("")
+	files["case/1.bin"], files["shared/b.ndpi"] = "other scan", "other scan"
+	writeFiles(t, config.Directory, files)
+	gateway.runUpload(t, config, `completed "case/"`)
+	gateway.requireKeys(t, "case/1.bin case/2.bin case/_SUCCESS shared/b.ndpi")
+}
+
+// A pyramid makes each file beside it a slide of its own.
+func TestWatchRemembersADeletedFileWhoseNeighborsChange(t *testing.T) {
+	t.Parallel()
+	gateway := startFakeGateway(t)
+	config := Config{Directory: writeNamedFiles(t, "a.ndpi"), Prefix: "p", Watches: true, IsRenamed: true, HistoryDirectory: t.TempDir()}
+	gateway.runUpload(t, config, "completed")
+	gateway.deletePrefix("p/")
+	away, path := filepath.Join(t.TempDir(), "a.ndpi"), filepath.Join(config.Directory, "a.ndpi")
+	requireNoError(t, os.Rename(path, away))
+	writeFiles(t, config.Directory, map[string]string{"b.ndpi": "b"})
+	gateway.runUpload(t, config, "completed")
+	requireNoError(t, os.Rename(away, path))
+	writeFiles(t, config.Directory, newDeepZoomFiles())
+	gateway.runUpload(t, config, `completed "p/S_files/"`)
+	gateway.requireKeys(t, "p/S.dzi p/S_files/0/0_0.jpeg p/S_files/1/0_0.jpeg p/S_files/1/1_0.jpeg p/S_files/_SUCCESS p/_SUCCESS p/b.ndpi")
+}
+
+func TestHistoryForgetsOnlyFilesThatHaveLeft(t *testing.T) {
+	records, found, now := &history{directory: t.TempDir()}, &slide{}, time.Now()
+	for _, key := range []string{"a/present", "a/recent", "a/expired", "b/expired", "a/former-format"} {
+		found.files = append(found.files, &file{fileVersion: fileVersion{key: key}, slide: found})
 	}
-	records.removeExpiredRecords(map[string]*watchedSlide{"present/": nil})
-	for name, expected := range map[string]bool{"present/": true, "recent/": true, "expired/": false} {
-		if record, err := records.readRecord(name); err != nil || record[1] != expected {
-			t.Errorf("the record of %s is %v with the error %v, expected to exist: %t", name, record, err, expected)
+	requireNoError(t, records.recordFiles(found.files[:4], now.Add(-2*historyExpiry), func(*file) bool { return true }))
+	requireNoError(t, records.recordFiles(found.files[:2], now.Add(-historyExpiry/2), func(*file) bool { return false }))
+	requireNoError(t, records.recordFiles(found.files[:1], now, func(*file) bool { return false }))
+	requireNoError(t, os.WriteFile(records.getPath(found.name), binary.LittleEndian.AppendUint64(nil, found.files[4].computeHash()), 0o600))
+	records.removeExpiredEntries(now)
+	entries, err := records.findEntries(found)
+	requireNoError(t, err)
+	for _, member := range found.files {
+		if _, isKept := entries[member]; isKept == strings.HasSuffix(member.key, "expired") {
+			t.Errorf("the history has %s: %t", member.key, isKept)
 		}
 	}
 }

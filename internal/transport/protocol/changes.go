@@ -131,6 +131,8 @@ type ReadChangesRequest struct {
 	IsSynced bool `cbor:"5,keyasint,omitempty"`
 	// IsSmallPage ends the page before the record with which it would exceed SmallPageSize. Earlier releases ignore it.
 	IsSmallPage bool `cbor:"6,keyasint,omitempty"`
+	// Age moves a nil From back to the first record of at most this age. Earlier releases ignore it.
+	Age time.Duration `cbor:"9,keyasint,omitempty"`
 }
 
 // ReadChangesResponse is one page of the change log.

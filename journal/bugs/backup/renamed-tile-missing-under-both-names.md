@@ -25,7 +25,20 @@ After a timeout, every partition is now checked (`TestFollow/partition-twice`). 
 That tester also found a regression: in a directory that still got puts, each group of 16,384 deletes waited for an interval. The groups now have only keys that were absent when all were counted, and share one wait.
 Only the tester's script covers that.
 
-## Still open: the copy of the new name fails
+## The copy of the new name fails
 
-If the backup is full, or at its quota, it can store the new name only after the delete. So it either lacks both names for a while, or never continues, which `TestFollow/quota` forbids.
-Other failures could delay the deletes, but one tile that fails for good would then stop them all. That was not built. `TestFollow/known-rename` is expected to fail.
+- **Fix:** a delete waits while an uncopied put has its size and ETag. A partition saves `has_failed_put` together with `read_until`. The deleting partition then lists that one's changes since its stored cursor,
+  incrementally, and keeps only the ranges that are still uncopied. Its own failures take the same path.
+- **Blank tiles:** equal content with an equal base name always waits. Of the other equal tiles, one waits for each uncopied put, so `TestFollow/quota`, in which all tiles are equal, still frees its space.
+- **Rejected, not built:** holding all deletes behind any failed put, since one unreadable tile would stop them for good, and a full backup would never continue. A filter of the failed contents in the record saturates after about 100,000 puts.
+- **Cost:** a backup at its quota whose only deletes are old names stops until it gets space: it can store the new name only after the delete, and keeping the tile comes first.
+  While a partition has a failed put, each partition that deletes lists its changes too. A put with other content is no rename, and holds no delete back.
+- **Test:** `TestFollow/rename-fails`, with one and two partitions and restarts. It failed before.
+
+## A second rename
+
+- **Fix:** the wait is repeated once, for the time at which the first has ended. A name that vanished before its listing has its successor in that second pass. A single partition now also waits while a shard of the source has not published.
+- **Cost:** one more synced read of the feed in a round with deletes, and with partitions one more interval. Not timed.
+- **Test:** `TestFollow/rename-twice`. It failed before.
+- **Still open: three renames, each before the listing of the last name** (`TestFollow/known-rename`). Each further pass covers one more. No number covers all: the feed has neither contents nor the keys between a range's bounds,
+  so a name that came and went cannot be told from a writer's temporary file. Waiting for a pass without such a name would stop all deletes beside such a writer.

@@ -1,0 +1,13 @@
+# A reset confirmed the deletes up to the follower's next start
+
+- **Found by** a tester (a model), as a lead. `TestFollow/after-reset` reproduced it: after a reset, the source lost 8 of its 9 slides before the follower started, and the backup followed without a suspension.
+- **Cause:** The scan after a reset is exempt for all that the source lacked at the follower's first cursor, and that cursor was the one of its start.
+- **Fix:** The bucket's record keeps the time of the reset (level 4). A new follower asks the source for the cursor of that age, which a binary search of the change log finds. The ordinary rounds then meet the later deletes, and count them.
+  It sends an age and no time, so the clocks of the two sites need not agree.
+- **Cost:** Such a follower reads the feed since the reset once. A source or a backup of version 3 has the former behavior.
+
+## Not a bug: a mass delete in several rounds removes tiles up to the limit
+
+The rounds before the limit are the same as those of an expiry that ends there, and `complete_until` promises those within seconds. So the follower must send them.
+The issue's property is that unconfirmed deletes never exceed the limit, which `TestFollow/guard` checks for restarts, purges and puts. An undelete period returns the rest.
+A purged delete could be counted whole before its first group, as a round is. That would list both sites twice for each purge, and was not built.
