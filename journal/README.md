@@ -514,6 +514,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Overload made leaders stage copies and hold elections](bugs/overload/copies-and-elections.md)
 - [A slow cluster multiplied its own reads](bugs/overload/decodes-multiply-overload.md)
 - [Outboxes filled the SSDs, and flat keys filled the feed](bugs/overload/feed-queues-have-no-bound.md)
+- [A gateway's limit outlived the overload](bugs/overload/limit-outlives-overload.md)
 - [Several slow nodes were avoided late, and stalling nodes regained their shards](bugs/overload/several-slow-nodes-and-returning-leaders.md)
 
 ### purge

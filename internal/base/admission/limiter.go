@@ -27,6 +27,8 @@ const (
 	// also ends after limitIdleTimeout without a request.
 	limitTimeout     = time.Second
 	limitIdleTimeout = 2 * time.Second
+	// maxGrowthFactor bounds the rise of a limit in one interval, unless the successes of that justify more.
+	maxGrowthFactor = 8
 	// A limit is lasting after lastingTime. A longer queue than targetTime then saves no refusal, and only costs time and memory.
 	lastingTime = 2 * time.Second
 )
@@ -40,11 +42,15 @@ type Limiter struct {
 	TargetTime time.Duration
 
 	isStrict, isLasting atomic.Bool
+	// isReached means that the requests in flight have reached the limit in this interval.
+	isReached atomic.Bool
 
 	// limit is 0 while there is none.
 	limit, inFlightCount atomic.Int64
 	// Failed requests are not counted, so that an unavailable shard does not limit the others.
 	successCount, slowCount atomic.Int64
+	// longestTime is that of the interval's slowest success. Only a limiter with a limit measures it.
+	longestTime atomic.Int64
 	// intervalStart is the time of a success. finishedAt is that of the last result, or the end of an idle time.
 	intervalStart, finishedAt atomic.Int64
 	// The requests that have waited in the kernel during the last stall arrive until backlogEnd. They start a limit from maxBacklogCount.
@@ -85,6 +91,7 @@ func (l *Limiter) StartRequest(now, queuedTime time.Duration) {
 	if stallTime > maxFailoverTime && count >= getMinStalledCount(stallTime) || now < time.Duration(l.backlogEnd.Load()) && count >= l.maxBacklogCount.Load() {
 		l.startStrictLimit(now)
 	} else if limit := l.limit.Load(); limit > 0 && count >= limit {
+		l.isReached.Store(true)
 		l.overloadedAt.Store(int64(now))
 	}
 }
@@ -136,7 +143,13 @@ func (l *Limiter) FinishRequest(startedAt, now time.Duration, isSuccess bool) {
 	}
 	l.inFlightCount.Add(-1)
 	if !isSuccess {
+		if l.HasLimit() && now-time.Duration(l.overloadedAt.Load()) > limitTimeout {
+			l.resetLimit(0)
+		}
 		return
+	}
+	if l.HasLimit() && int64(now-startedAt) > l.longestTime.Load() {
+		l.longestTime.Store(int64(now - startedAt))
 	}
 	if l.successCount.Add(1); now-startedAt > l.getTargetTime() {
 		l.slowCount.Add(1)
@@ -148,7 +161,8 @@ func (l *Limiter) FinishRequest(startedAt, now time.Duration, isSuccess bool) {
 }
 
 func (l *Limiter) endInterval(now, elapsed time.Duration) {
-	successCount := l.successCount.Swap(0)
+	successCount, longestTime := l.successCount.Swap(0), l.longestTime.Swap(0)
+	isReached := l.isReached.Swap(false)
 	isSlow := 2*l.slowCount.Swap(0) > successCount && (l.IsCongested == nil || l.IsCongested())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -161,7 +175,12 @@ func (l *Limiter) endInterval(now, elapsed time.Duration) {
 	switch {
 	case !isSlow:
 		if l.slowInFlightCount = 0; limit > 0 {
-			limit = max(limit+limit/32, timelyCount)
+			// Bursts reach a limit with few successes. If those were all prompt, a multiple of them would be timely too.
+			growthFactor := int64(1)
+			if isReached && longestTime > 0 {
+				growthFactor = min(int64(l.getTargetTime())/2/longestTime, maxGrowthFactor)
+			}
+			limit = max(limit+limit/32, timelyCount, limit*growthFactor)
 		}
 		if now-time.Duration(l.overloadedAt.Load()) > limitTimeout {
 			limit = 0

@@ -164,3 +164,34 @@ func TestOnlyAStrictLimitFallsBelowTheLeastOne(t *testing.T) {
 		}
 	}
 }
+
+func TestLimitEndsUnderPromptBursts(t *testing.T) {
+	for _, test := range []struct {
+		burstSize int
+		isSuccess bool
+	}{{150, true}, {1500, true}, {20, false}} {
+		var queue requestQueue
+		queue.limiter.startStrictLimit(0)
+		for queue.now < 3*time.Second {
+			queue.runMillisecond(test.burstSize, 0, test.isSuccess)
+			for range 499 {
+				queue.runMillisecond(0, 50, test.isSuccess)
+			}
+		}
+		checkCondition(t, fmt.Sprintf("limit after 3 s of bursts with %+v", test), queue.limiter.HasLimit(), false)
+	}
+}
+
+func TestPromptRequestsBelowTheLimitDoNotMultiplyIt(t *testing.T) {
+	var queue requestQueue
+	queue.limiter.startStrictLimit(0)
+	for queue.now < limitTimeout*9/10 {
+		queue.runMillisecond(1, 0, true)
+		for range 49 {
+			queue.runMillisecond(0, 1, true)
+		}
+	}
+	if limit := queue.limiter.limit.Load(); limit > 2*minStrictLimit {
+		t.Errorf("the limit is %d, expected at most %d", limit, 2*minStrictLimit)
+	}
+}

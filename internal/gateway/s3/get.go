@@ -71,7 +71,7 @@ func (c *connection) requestTile(isInfoOnly bool) {
 func (c *connection) finishRead(result *client.Result) {
 	r := &c.request
 	now, isAnswered := sched.Real{}.Now(), result.Err == nil || errors.Is(result.Err, client.ErrNotFound)
-	c.limitedRead.leaveLimiter(now, isAnswered)
+	c.limitedRead.leaveLimiter(now, result.Err)
 	if isAnswered {
 		r.server.readDelays.recordLatency(now - c.limitedRead.startedAt)
 	}

@@ -1,10 +1,13 @@
 package s3
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/base/admission"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/transport/rawsocket"
@@ -75,6 +78,11 @@ func (r *request) enterLimiter(limiter *admission.SlideLimiter) limitedRequest {
 	return entered
 }
 
-func (l limitedRequest) leaveLimiter(now time.Duration, isSuccess bool) {
-	l.group.FinishRequest(l.startedAt, now, isSuccess)
+func (l limitedRequest) leaveLimiter(now time.Duration, err error) {
+	l.group.FinishRequest(l.startedAt, now, isServed(err))
+}
+
+// isServed reports whether a request has got its final answer, whose time shows the speed of the cluster.
+func isServed(err error) bool {
+	return err == nil || !client.IsTransient(err) && !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
 }

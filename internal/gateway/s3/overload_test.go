@@ -1,11 +1,13 @@
 package s3
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/base/admission"
 	"stripeseal/internal/base/sched"
 )
@@ -48,4 +50,15 @@ func TestReadBeyondTheLimitIsRefused(t *testing.T) {
 	checkEqual(t, "get beyond the limit", gateway.sendText(get).outcome, "503 SlowDown")
 	finishRequests()
 	checkEqual(t, "get within the limit", gateway.sendText(get).outcome, "404 NoSuchKey")
+}
+
+func TestFinalAnswersCountAsServed(t *testing.T) {
+	for err, expected := range map[error]bool{
+		nil: true, client.ErrLargeObject: true, client.ErrConditionFailed: true, client.ErrNotFound: true,
+		client.ErrOverloaded: false, client.ErrUnavailable: false, client.ErrUnknownOutcome: false, context.Canceled: false,
+	} {
+		if isServed(err) != expected {
+			t.Errorf("isServed(%v) is %v, expected %v", err, !expected, expected)
+		}
+	}
 }

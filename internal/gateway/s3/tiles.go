@@ -107,7 +107,7 @@ func (r *request) putTile() (err error) {
 		tile.Attributes.ChecksumAlgorithm, tile.Attributes.Checksum = r.body.algorithm.name, r.body.checksum
 	}
 	limited := r.enterLimiter(&r.server.puts)
-	defer func() { limited.leaveLimiter(sched.Real{}.Now(), err == nil) }()
+	defer func() { limited.leaveLimiter(sched.Real{}.Now(), err) }()
 	info, err := r.server.store.Put(r.connection.ctx, r.bucket, tile)
 	if err != nil {
 		return err
