@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 	"time"
@@ -33,6 +34,8 @@ type Part struct {
 
 	upload uploadRef
 	group  string
+	// content is that of a part of at most one piece, if UploadPart has returned the Part.
+	content []byte
 }
 
 // CreateUpload opens a multipart upload, and returns its ID. It expires 7 days after its last part.
@@ -73,6 +76,10 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 		return Part{}, cmp.Or(bucketError, err)
 	}
 	content := &pieceReader{source: source.Content, pieceSize: c.getPieceSize()}
+	start := &prefixBuffer{maxSize: c.getPieceSize()}
+	if !router.HasCaller(ctx) { // A node may read every piece.
+		content.source = io.TeeReader(source.Content, start)
+	}
 	commit := objectCommit{upload.getPieceBucket(), upload.getPieceKey(partRecordGroup, number), &source, content, nil}
 	var part Part
 	info, err := c.commitOnce(ctx, commit, nil, func() (_ Info, err error) {
@@ -82,7 +89,21 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 	if !info.ModifiedAt.IsZero() {
 		part = Part{Number: number, Size: info.Size, MD5: info.MD5, ModifiedAt: info.ModifiedAt, Checksum: info.Attributes.Checksum}
 	}
+	if err == nil && part.Size == len(start.content) {
+		part.content = start.content
+	}
 	return part, err
+}
+
+// prefixBuffer keeps the first maxSize bytes that are written to it.
+type prefixBuffer struct {
+	content []byte
+	maxSize int
+}
+
+func (b *prefixBuffer) Write(data []byte) (int, error) {
+	b.content = append(b.content, data[:min(len(data), b.maxSize-len(b.content))]...)
+	return len(data), nil
 }
 
 func (c *Client) storePart(ctx context.Context, upload uploadRef, number int, source *Object, content *pieceReader) (Part, error) {
@@ -131,7 +152,7 @@ func decodePart(upload uploadRef, record *Info) (Part, error) {
 	if err != nil {
 		return Part{}, newMalformedRecordError("part record")
 	}
-	return Part{number, extents[0].size, record.MD5, record.ModifiedAt, record.Attributes.Checksum, upload, extents[0].group}, nil
+	return Part{number, extents[0].size, record.MD5, record.ModifiedAt, record.Attributes.Checksum, upload, extents[0].group, nil}, nil
 }
 
 // ListParts returns the first limit parts of an open upload whose numbers are above startAfter.
@@ -203,7 +224,10 @@ func (c *Client) storeParts(ctx context.Context, upload uploadRef, target Tile, 
 	if isSmall {
 		target.Data, err = c.readSmallPart(ctx, upload, extents[0])
 	}
-	// A credential that may not read the piece cannot copy it into a tile.
+	// A credential that may not read the piece can copy it into a tile only from memory.
+	if errors.Is(err, ErrDenied) && md5.Sum(parts[0].content) == parts[0].MD5 {
+		target.Data, err = parts[0].content, nil
+	}
 	if !isSmall || errors.Is(err, ErrDenied) {
 		target.manifest, err = c.writeTable(ctx, upload, extents)
 	}

@@ -151,7 +151,10 @@ func checkPiecesAreCheckpointed(t *testing.T, options simcluster.Options) {
 func (s *recoveryScenario) checkPiecesAreCheckpointed(writer *client.Client, size int) {
 	s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("first"))))
 	s.waitForCheckpoints()
-	id, parts, err := uploadParts(background, writer, largeObjectKey, make([]byte, size))
+	id, _, err := uploadParts(background, writer, largeObjectKey, make([]byte, size))
+	s.Require(err)
+	// Unlike the results of UploadPart, these have no content.
+	parts, err := s.client.ListParts(background, simcluster.Bucket, largeObjectKey, id, 0, client.MaxPartCount)
 	s.Require(err)
 	completeUpload := func(condition client.Condition) error {
 		return getError(writer.CompleteUpload(background, simcluster.Bucket, largeObjectKey, id, parts, client.Attributes{}, condition))

@@ -23,16 +23,21 @@ func TestOverwritesOfOneKeyOnNearlyFullDisksStayWithinTheAmplificationLimit(t *t
 	})
 }
 
-// A credential that may not read stores an object of one piece, whose overwrite waits for a run.
+// An object of one piece would wait for a run at each overwrite.
 func TestSmallMultipartOverwritesWithoutReadAccessStayWithinTheAmplificationLimit(t *testing.T) {
+	t.Parallel()
 	prepare := func(r *trial) { r.putNumberedTiles("slide", 200, 6000) }
-	expectExcessAmplification(t, simcluster.Options{}, prepare, func(r *trial) {
+	checkAmplification(t, simcluster.Options{}, prepare, func(r *trial) {
 		writer := r.dialWithScope("WRITER", "", "", clustermap.VerbWrite)
-		for index := range 40 {
+		for index := range 200 {
 			key := fmt.Sprint("slide/", index)
-			id, parts, err := uploadParts(background, writer, key, make([]byte, 20_000))
+			content := bytes.Repeat([]byte{byte(index)}, 20_000)
+			id, parts, err := uploadParts(background, writer, key, content)
 			r.Require(err)
 			r.Require(getError(writer.CompleteUpload(background, simcluster.Bucket, key, id, parts, client.Attributes{}, client.Condition{})))
+			if stored := r.observer.client.GetBatch(background, simcluster.Bucket, []string{key})[0]; !bytes.Equal(stored.Data, content) {
+				r.Fatalf("%s has %d other bytes, with error %v", key, len(stored.Data), stored.Err)
+			}
 		}
 	})
 }
