@@ -8,7 +8,6 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard"
-	"stripeseal/internal/testing/knownbug"
 )
 
 func TestCheckStopCountsOnlyNodesWithSpace(t *testing.T) {
@@ -48,16 +47,35 @@ func TestAddedNodeKeepsAStopApproved(t *testing.T) {
 	}
 }
 
-func TestKnownBugCheckStopApprovesAStopThatFillsASmallDisk(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "checkStop returned <nil>", func(t *testing.T) {
+func TestCheckStopRefusesAStopThatWouldFillASmallDisk(t *testing.T) {
+	for _, test := range []struct {
+		smallBytes, otherBytes int64
+		stopped                clustermap.NodeID
+		expected               error
+	}{{4 << 20, 1 << 30, 4, ErrCannotSeal}, {4 << 20, 1 << 30, 3, nil}, {1 << 30, 1 << 30, 4, nil}, {2 << 40, 100 << 40, 4, nil}} {
 		current, reports := buildHealthyCluster()
 		reports[1].Shards[0].Placement = &shard.PlacementReport{FutureStopMargin: new(0)}
-		current.Nodes[2].FillPercent = 79
-		reports[2].DeviceInfos = append(reports[2].DeviceInfos, DeviceInfo{SizeBytes: 4 << 20, UsedBytes: 4 << 20 * 79 / 100})
-		observed := newView(current, testMapVersion, reports)
-		if _, err := observed.checkStop(observed.summarize(nil, time.Time{}), []clustermap.NodeID{4}); !errors.Is(err, ErrCannotSeal) {
-			t.Errorf("checkStop returned %v, but each seal then needs a node with less than 1 MiB free", err)
+		for index := range current.Nodes {
+			current.Nodes[index].CapacityBytes = test.otherBytes
 		}
-	})
+		current.Nodes[2].FillPercent, current.Nodes[2].CapacityBytes = 79, test.smallBytes
+		observed := newView(current, testMapVersion, reports)
+		if _, err := observed.checkStop(observed.summarize(nil, time.Time{}), []clustermap.NodeID{test.stopped}); !errors.Is(err, test.expected) {
+			t.Errorf("%+v: checkStop returned %v", test, err)
+		}
+	}
+}
+
+// Racks of three nodes take two chunks each, so every stripe needs a node of the last rack.
+func TestCheckStopKeepsANodeWithSpaceInEachNeededRack(t *testing.T) {
+	nodes := buildFilledNodes(make([]int, 8)...)
+	for index, rack := range "aaabbbcc" {
+		nodes[index].Rack, nodes[index].CapacityBytes = string(rack), 1<<30
+	}
+	nodes[7].IsFileSystemFull = true
+	for stopped, expected := range map[clustermap.NodeID]error{1: nil, 7: ErrCannotSeal, 8: nil} {
+		if err := checkSealSpace(nodes, []clustermap.NodeID{stopped}); !errors.Is(err, expected) {
+			t.Errorf("without node %d, checkSealSpace returned %v, expected %v", stopped, err, expected)
+		}
+	}
 }

@@ -148,7 +148,7 @@ func checkSealSpace(nodes []clustermap.Node, stopped []clustermap.NodeID) error 
 	if count := stripe.CountNodesWithSpace(nodes, fullPercent, stopped...); count < clustermap.VoterCount {
 		return fmt.Errorf("without them, %d nodes are under %d%% full and have space on their file systems, but a seal needs %d, so %w", count, fullPercent, clustermap.VoterCount, ErrCannotSeal)
 	}
-	return nil
+	return checkSealBytes(nodes, stopped)
 }
 
 // findPlacementMargin returns the least margin of all present and future data, and what has it.
