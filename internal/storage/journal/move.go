@@ -8,14 +8,14 @@ import (
 )
 
 // isWorthMoving reports whether space is scarce enough to move the live payloads out of e. A move
-// extent must have lost payloads since it was written, or have been closed while half empty, so that
+// extent must have lost payloads since it was written, or have space for as much again, so that
 // moving always terminates.
 func (j *extentJournal) isWorthMoving(e *extent) bool {
 	if j.usedSize <= j.capacity*5/8 || e.liveCount == 0 || e.logEnd > j.logStart || j.isOpen(e) {
 		return false
 	}
 	filledSize := e.size
-	if e.isMove && e.writeOffset >= e.size/2 {
+	if e.isMove && e.getMinFileSize(2*e.writeOffset) >= e.size {
 		filledSize = e.payloadSize
 	}
 	if j.usedSize > j.capacity*11/16 {

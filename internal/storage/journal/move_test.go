@@ -19,3 +19,15 @@ func TestWhichMoveExtentsAreMovedAgain(t *testing.T) {
 		}
 	}
 }
+
+// Each move would close the other extent, which is then worth moving.
+func TestMoveExtentsThatDoNotFitIntoOneAreNotMovedAgain(t *testing.T) {
+	j := &extentJournal{capacity: 16 * testExtentSize, usedSize: 12 * testExtentSize}
+	stamped := layout{isStamped: true}
+	for writeOffset := int64(stamped.getBlockSize()); writeOffset < testExtentSize; writeOffset += int64(stamped.getBlockSize()) {
+		e := &extent{layout: stamped, isMove: true, size: testExtentSize, writeOffset: writeOffset, payloadSize: writeOffset - 100, liveSize: writeOffset - 100, liveCount: 1}
+		if j.isWorthMoving(e) && stamped.getMinFileSize(2*writeOffset) > testExtentSize {
+			t.Errorf("an extent with %d live bytes is worth moving, but two such do not fit into one", writeOffset)
+		}
+	}
+}

@@ -18,17 +18,33 @@ func (s *store) Move(layout *segment.Layout, moves []ChunkMove, write chunkstore
 		}
 		writes[index] = chunkWrite{position: move.Position, node: node}
 	}
-	written, err := s.copyChunks(layout, writes, &placement{racks: newRackCounter(noRackLimit)}, write, cause)
-	// A part of the moves could exceed the limit of a rack.
-	if err != nil && written.Layout != nil {
+	stripe, err := s.readForCopy(layout, writes, &placement{racks: newRackCounter(noRackLimit)}, write, cause)
+	if err != nil {
+		return Written{}, err
+	}
+	// A part of the moves could exceed the limit of a rack, so a refusal wastes the others. Nodes that were full go first.
+	storedCount := 0
+	for index, next := range writes {
+		if !next.node.IsFileSystemFull && !s.health.wasFull(next.node, cause) {
+			continue
+		}
+		writes[index] = writes[storedCount]
+		writes[storedCount] = stripe.storeChunk(next.position, next.node, stripe.placement)
+		if storedCount++; writes[storedCount-1].err != nil {
+			writes = writes[:storedCount]
+			break
+		}
+	}
+	written, err := stripe.writeChunks(writes, storedCount, Immediate)
+	if err != nil {
 		s.freeChunks(written.Layout, writes)
 		return Written{}, err
 	}
-	return written, err
+	return written, nil
 }
 
-// copyChunks reads or decodes the chunks of writes, and stores them. Layout is nil if the reads fail.
-func (s *store) copyChunks(layout *segment.Layout, writes []chunkWrite, spares *placement, write chunkstore.WriteID, cause device.Cause, copies ...ChunkCopy) (Written, error) {
+// readForCopy reads or decodes the chunks of writes, and returns the stripeWrite that stores them.
+func (s *store) readForCopy(layout *segment.Layout, writes []chunkWrite, spares *placement, write chunkstore.WriteID, cause device.Cause, copies ...ChunkCopy) (*stripeWrite, error) {
 	source := *layout
 	source.Chunks = slices.Clone(layout.Chunks)
 	for _, stored := range copies {
@@ -44,8 +60,7 @@ func (s *store) copyChunks(layout *segment.Layout, writes []chunkWrite, spares *
 	request.sourceCosts = s.GetGroups().estimateSharedStripes(layout, request.targets)
 	chunks, _, err := s.fetchRanges(request)
 	if err != nil {
-		return Written{}, err
+		return nil, err
 	}
-	stripe := &stripeWrite{store: s, layout: layout, chunks: slices.Collect(slices.Chunk(chunks, 1)), placement: spares, id: write, cause: cause}
-	return stripe.writeChunks(writes, 0, Immediate)
+	return &stripeWrite{store: s, layout: layout, chunks: slices.Collect(slices.Chunk(chunks, 1)), placement: spares, id: write, cause: cause}, nil
 }

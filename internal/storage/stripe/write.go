@@ -167,7 +167,11 @@ func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstor
 	if len(writes) == 0 {
 		return Written{}, ErrTooFewNodes
 	}
-	written, err := s.copyChunks(layout, writes, placement, write, cause, copies...)
+	stripe, err := s.readForCopy(layout, writes, placement, write, cause, copies...)
+	if err != nil {
+		return Written{}, err
+	}
+	written, err := stripe.writeChunks(writes, 0, Immediate)
 	if len(written.StorageEpochs) == 0 {
 		return Written{}, err
 	}
