@@ -14,6 +14,8 @@ const (
 	// firstWavePercent is added after a turnover without compaction, so that a first wave of 50%
 	// is reclaimed in full at 8+2.
 	firstWavePercent = 8
+	// firstWaveMargin stays below 2.0, for the padding of a wave's last stripes and the checkpoints that free its segments.
+	firstWaveMargin = 128 << 10
 	// intervalsPerWindow is the resolution of the sliding window.
 	intervalsPerWindow = 16
 	intervalCount      = intervalsPerWindow + 8
@@ -165,8 +167,8 @@ func (l *Ledger) exceedsInLastTurnover(percent, storedLogicalBytes int64) bool {
 	return writtenBytes > logicalBytes*percent/100
 }
 
-// getFirstWaveAllowance returns firstWavePercent of a turnover, less the compaction that preceded
-// the newest interval.
+// getFirstWaveAllowance returns firstWavePercent of a turnover, or less if that is small, less the compaction
+// that preceded the newest interval.
 func (l *Ledger) getFirstWaveAllowance(storedLogicalBytes int64) int64 {
 	var logicalBytes, earlierBytes int64
 	for index, past := range l.intervals[:l.count] {
@@ -175,7 +177,8 @@ func (l *Ledger) getFirstWaveAllowance(storedLogicalBytes int64) int64 {
 			earlierBytes += past.compactionBytes
 		}
 	}
-	return max(min(logicalBytes, l.getWindowSize(storedLogicalBytes))*firstWavePercent/100-earlierBytes, 0)
+	turnoverBytes := min(logicalBytes, l.getWindowSize(storedLogicalBytes))
+	return max(min(turnoverBytes*firstWavePercent/100, 2*turnoverBytes-computeEarned(turnoverBytes)-firstWaveMargin)-earlierBytes, 0)
 }
 
 // Append appends the encoding of the ledger.

@@ -122,10 +122,9 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 		if isRecovered {
 			plan.cause, plan.allowance, plan.growth = device.CauseRepair, math.MaxInt64, runGrowth{}
 		}
-		// The frees after a split need a base of this shard and of each child. Before the deadline, they exceed the allowance only for a purge, on full disks or beyond the space bound.
-		mayExceed := observation.FreeDelay == 0 || !c.isNarrowed() || c.retention.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes
 		plan.isPastDeadline = backlog.IsPastDeadline()
-		plan.isAwaited = plan.isPastDeadline || c.isAwaitedByParent || isOverdue || mayExceed && c.retention.isFreeWaiting()
+		hasWaitingFree := isOverdue || c.retention.isFreeWaiting()
+		plan.isAwaited = plan.isPastDeadline || c.isAwaitedByParent || hasWaitingFree && (observation.FreeDelay == 0 || c.mayFreesExceedAllowance())
 		isDelayed := c.refused.delaysRun(c.term.Now(), c.capacity.getReportedFillPercent(clusterMap), plan.size)
 		if (plan.allowance >= c.requiredBytes || plan.isAwaited) && !isDelayed {
 			c.startRun(plan, nil)
@@ -143,7 +142,14 @@ func (c *Checkpointer) isFirstRunOfGenerationDue() bool {
 	return clustermap.GetGeneration(c.term.Number) > 0 && !c.state.GetCheckpointStatus().Manifest.IsOfGeneration(c.term.Number)
 }
 
-// isOverwriteOverdue reports whether a run must exceed the allowance so that overwritten content is freed. That content
+// mayFreesExceedAllowance reports whether the frees that wait for the next run take priority over the write budget
+// before that run's deadline. Under load they do so only beyond the space bound, because the run has every changed record.
+// After a split it is a base of this shard and of each child.
+func (c *Checkpointer) mayFreesExceedAllowance() bool {
+	return c.node.Budget.isLoadStopped() && !c.isNarrowed() || c.retention.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes
+}
+
+// isOverwriteOverdue reports whether a run is due so that overwritten content is freed. That content
 // is never freed before the run, because the last checkpoint has no other for its key.
 func (c *Checkpointer) isOverwriteOverdue(status state.CheckpointStatus, isFreeUrgent bool, reclaimTime time.Duration) bool {
 	if status.OverwrittenIndex <= c.retention.getCheckpointedIndex() {

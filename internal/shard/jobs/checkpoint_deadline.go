@@ -15,13 +15,37 @@ type runDeadline struct {
 	// logicalWritten is state.Totals.LogicalWritten at the start of the last run, or else of the term.
 	logicalWritten   int64
 	unfundedBaseTime time.Duration
+	// unchargedRuns is the recent runs that the shard's ledger lacks, oldest first.
+	unchargedRuns []unchargedRun
 }
+
+// unchargedRun has the size of a run, and state.Totals.LogicalWritten at its start.
+type unchargedRun struct{ storedBytes, logicalWritten int64 }
+
+// maxUnchargedRunCount bounds runDeadline.unchargedRuns.
+const maxUnchargedRunCount = 1024
 
 func (d *runDeadline) recordRun(run *checkpointRun, duration time.Duration) {
 	d.logicalWritten, d.unfundedBaseTime = run.logicalWritten, 0
+	if run.isUncharged() {
+		d.unchargedRuns = append(d.unchargedRuns[max(len(d.unchargedRuns)-maxUnchargedRunCount+1, 0):], unchargedRun{run.storedBytes, run.logicalWritten})
+	}
 	if run.isBase && run.storedBytes > run.allowance {
 		d.unfundedBaseTime = duration
 	}
+}
+
+// sumUnchargedBytes returns what this term's runs of the last turnover have stored without a charge to the ledger. The
+// caller holds the runner's lock.
+func (c *Checkpointer) sumUnchargedBytes() (total int64) {
+	totals := c.state.GetTotals()
+	turnoverBytes, _ := totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
+	for _, run := range c.deadline.unchargedRuns {
+		if totals.LogicalWritten-run.logicalWritten <= turnoverBytes {
+			total += run.storedBytes
+		}
+	}
+	return total
 }
 
 // getBacklog follows checkpoint.Pacer.Observe. The caller holds the runner's lock.

@@ -92,8 +92,7 @@ func (r *checkpointRun) commitRun(write func() (*checkpoint.Manifest, error)) (e
 		for _, part := range r.parts {
 			operation.Parts = append(operation.Parts, part.record)
 		}
-		// As a debt, such runs would stop compaction for as long as the load lasts, and long after it.
-		if r.isPastDeadline && r.storedBytes > r.allowance {
+		if r.isUncharged() {
 			operation.Cause = device.CauseRepair
 		}
 		err = r.term.CommitWithRetry(operation, nil)
@@ -106,6 +105,10 @@ func (r *checkpointRun) commitRun(write func() (*checkpoint.Manifest, error)) (e
 	}
 	return err
 }
+
+// isUncharged reports whether the ledger omits the written run. As a debt, such runs would stop compaction for as long
+// as the load lasts, and long after it.
+func (r *checkpointRun) isUncharged() bool { return r.isPastDeadline && r.storedBytes > r.allowance }
 
 // choosePartLimits gives parts fewer data chunks than a stripe of tiles may have if only three or four nodes take
 // chunks, so that a shard with a quorum can replace its checkpoint.

@@ -17,6 +17,7 @@ type checkpointProgress interface {
 	isNextRunUnfunded() bool
 	isNextRunLate() bool
 	getRequiredBytes() int64
+	sumUnchargedBytes() int64
 	isFirstRunOfGenerationDue() bool
 }
 

@@ -53,7 +53,7 @@ func (x *SlideIndexer) chargeTables(cost, tileBytes int64) bool {
 	} else if x.retention.isTileSegmentWaiting() {
 		budgetBytes -= x.checkpoints.getRequiredBytes()
 	}
-	if !x.node.SlideIndex.IsUnbudgeted && cost > max(firstBytes/cheapTableDivisor, budgetBytes) {
+	if !x.node.SlideIndex.IsUnbudgeted && cost > max(firstBytes/cheapTableDivisor, budgetBytes-x.checkpoints.sumUnchargedBytes()) {
 		return false
 	}
 	x.tableCredit.tileBytes -= firstBytes

@@ -24,13 +24,18 @@ func (r *trial) deleteSlideDirectory(slide string) {
 // requireAmplificationLimit requires at most 2.0x, repair excluded, for the bytes that clients have written since before.
 func (r *trial) requireAmplificationLimit(before *status.Status) {
 	r.T.Helper()
+	r.requireAmplification(before, 2)
+}
+
+func (r *trial) requireAmplification(before *status.Status, maxRatio float64) {
+	r.T.Helper()
 	after := r.GetStatus()
 	sumWrites := func(sample *status.Status) int64 {
 		return sample.CapacityBytesWritten.GetTotal() - sample.CapacityBytesWritten["repair"]
 	}
 	ratio := float64(sumWrites(after)-sumWrites(before)) / float64(after.LogicalBytesWritten-before.LogicalBytesWritten)
-	if r.T.Logf("%.2fx", ratio); ratio > 2 {
-		r.Fatalf("amplification is %.2fx, expected at most 2.0x; the writes went from %v to %v", ratio, before.CapacityBytesWritten, after.CapacityBytesWritten)
+	if r.T.Logf("%.2fx", ratio); ratio > maxRatio {
+		r.Fatalf("amplification is %.2fx, expected at most %.1fx; the writes went from %v to %v", ratio, maxRatio, before.CapacityBytesWritten, after.CapacityBytesWritten)
 	}
 }
 

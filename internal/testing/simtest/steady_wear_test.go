@@ -29,8 +29,25 @@ type steadyMix struct {
 	// deleteRoundCount, unless 0, is the number of rounds in which a slide is deleted by its keys.
 	deleteRoundCount int
 	isSplit          bool
+	// largeFileSize, unless 0, adds one large object to each slide.
+	largeFileSize int
 	// allowsBursts checks the amplification of all time instead of each turnover's, if the records are large.
 	allowsBursts bool
+}
+
+// getMaxAmplification returns 2.0, unless one copy of each tile and of its metadata exceeds that at 3+2. A random mix
+// may then write a tenth more than those copies. A retained tile has a second record.
+func (m steadyMix) getMaxAmplification() float64 {
+	getCost := func(recordCount int) float64 {
+		return 5.0 / 3 * (1 + float64(recordCount*m.metadataSize)*3/4/float64(m.tileSize))
+	}
+	switch {
+	case getCost(1) <= 2 || !m.allowsBursts:
+		return 2
+	case m.undeletePeriod > 0:
+		return 1.1 * getCost(2)
+	}
+	return 1.1 * getCost(1)
 }
 
 func (r *trial) makeRandomMetadata(size int) client.Attributes {
@@ -65,6 +82,10 @@ func (r *trial) runMixRound(mix steadyMix, round int) {
 	putSlide := func(slide int) {
 		if storedCount := len(r.putMixSlide(mix, slide)); storedCount < mix.tileCount {
 			r.Fatalf("%d of %d tiles were stored", storedCount, mix.tileCount)
+		}
+		if mix.largeFileSize > 0 {
+			source := newObject(getMixKey(slide, mix.tileCount), r.newObjectContent(mix.largeFileSize))
+			r.Require(getError(r.observer.client.PutObject(background, simcluster.Bucket, source)))
 		}
 	}
 	putSlide(round)
@@ -118,13 +139,16 @@ func checkSteadyMix(t *testing.T, seed uint64, mix steadyMix) {
 				r.runMixRound(mix, turnover*mix.slideCount+round)
 			}
 			if turnover > 0 {
-				r.requireAmplificationLimit(before)
+				r.requireAmplification(before, mix.getMaxAmplification())
 			}
 		}
 		r.Sleep(mix.undeletePeriod + reclaimTime)
 		// The last slides are partly deleted, and compaction waits for the checkpoints of large records.
-		if current := r.GetStatus(); current.DeadBytes > current.LiveBytes || !hasLargeRecords && current.DeadBytes > current.LiveBytes/6 {
-			r.Fatalf("%d bytes are dead beside %d live bytes, one reclaim time after the load", current.DeadBytes, current.LiveBytes)
+		// Those of labels can also spend the budget of all time.
+		current := r.GetStatus()
+		isBudgetSpent := hasLargeRecords || mix.labelSize > 0 && current.CapacityAmplification > 1.87
+		if current.DeadBytes > current.LiveBytes || !isBudgetSpent && current.DeadBytes > current.LiveBytes/6 {
+			r.Fatalf("%d bytes are dead beside %d live bytes, one reclaim time after a load of %.2fx", current.DeadBytes, current.LiveBytes, current.CapacityAmplification)
 		}
 	})
 }
@@ -132,6 +156,11 @@ func checkSteadyMix(t *testing.T, seed uint64, mix steadyMix) {
 func TestRelabeledSlidesStayWithinTheAmplificationLimit(t *testing.T) {
 	t.Parallel()
 	checkSteadyMix(t, 0, steadyMix{slideCount: 12, tileCount: 40, tileSize: 24_000, labelSize: 380, roundTime: 5 * time.Second})
+}
+
+func TestSlidesWithALargeFileStayWithinTheAmplificationLimit(t *testing.T) {
+	t.Parallel()
+	checkSteadyMix(t, 0, steadyMix{slideCount: 10, tileCount: 50, tileSize: 6000, largeFileSize: 1_100_000, rescanInterval: 2, roundTime: 4 * time.Second})
 }
 
 func TestRescansWithLargeMetadataStayWithinTheAmplificationLimit(t *testing.T) {
@@ -143,19 +172,17 @@ func TestRescansWithLargeMetadataStayWithinTheAmplificationLimit(t *testing.T) {
 
 func TestRandomSteadyMixesStayWithinTheAmplificationLimit(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, amplificationFailurePattern, func(t *testing.T) {
-		runSeeds(t, 1, 3, func(t *testing.T, seed uint64) {
-			random := rand.New(rand.NewPCG(seed, 0))
-			mix := steadyMix{
-				slideCount: 10, tileSize: choose(random, 300, 1000, 6000, 24_000), metadataSize: choose(random, 0, 0, 100, 2000),
-				rescanInterval: choose(random, 0, 2, 4), undeletePeriod: choose(random, 0, 8*time.Second), roundTime: 4 * time.Second,
-				deleteRoundCount: choose(random, 0, 1, 4), isSplit: random.IntN(3) == 0, allowsBursts: true,
-			}
-			if mix.tileCount = min(1_200_000/mix.tileSize, 1500); mix.tileCount <= 50 {
-				mix.labelSize = choose(random, 0, 380, 2000)
-			}
-			checkSteadyMix(t, seed, mix)
-		})
+	runSeeds(t, 1, 3, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		mix := steadyMix{
+			slideCount: 10, tileSize: choose(random, 300, 1000, 6000, 24_000), metadataSize: choose(random, 0, 0, 100, 2000),
+			rescanInterval: choose(random, 0, 2, 4), undeletePeriod: choose(random, 0, 8*time.Second), roundTime: 4 * time.Second,
+			deleteRoundCount: choose(random, 0, 1, 4), isSplit: random.IntN(3) == 0, allowsBursts: true,
+		}
+		if mix.tileCount = min(1_200_000/mix.tileSize, 1500); mix.tileCount <= 50 {
+			mix.labelSize = choose(random, 0, 380, 2000)
+		}
+		checkSteadyMix(t, seed, mix)
 	})
 }
 

@@ -1,0 +1,75 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/node"
+	"stripeseal/internal/testing/knownbug"
+	"stripeseal/internal/testing/simcluster"
+)
+
+// Six full nodes hold more chunks than five can.
+func TestKnownBugRepairOfAFullClusterNeedsMoreCapacity(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected a complete repair", func(t *testing.T) {
+		runTrial(t, simcluster.Options{NodeCount: 6, ShardCount: 1, CapacitySize: 4 << 20}, func(r *trial) {
+			r.fillUntilRefused()
+			r.Machines[5].Destroy()
+			r.WaitForStatus("a complete repair", time.Minute, func(current *status.Status) bool {
+				return current.IsFullyRedundant && current.CapacityBytesWritten["repair"] > 0
+			})
+		})
+	})
+}
+
+// The journals fill while a stopped node prevents seals, and the disks can then take only a part of them.
+func TestKnownBugPurgeStaysPendingWithFullDisksAndJournals(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "are pending, expected none", func(t *testing.T) {
+		options := simcluster.Options{NodeCount: 5, ShardCount: 1, CapacitySize: 4 << 20, Configure: func(config *node.Config) {
+			enableAudit(config)
+			config.StagingCode = 0
+			config.JournalCapacity, config.JournalExtentSize = 16<<20, 32<<10
+		}}
+		runTrial(t, options, func(r *trial) {
+			tiles := r.putNumberedTiles("small", 1, 6000)
+			r.fillTo(91)
+			r.Machines[4].Kill()
+			r.Sleep(5 * time.Second)
+			mix := steadyMix{tileCount: 40, tileSize: 24_000}
+			for slide := 100; len(r.putMixSlide(mix, slide)) > 0; slide++ {
+				r.Sleep(100 * time.Millisecond)
+			}
+			r.Machines[4].Start()
+			r.WaitForStatus("a full cluster", time.Minute, func(current *status.Status) bool { return current.FullShardCount > 0 && current.IsFullyRedundant })
+			r.Sleep(10 * time.Second)
+			r.deleteKeyBatch([]string{tiles[0].Key})
+			result, err := r.observer.client.Purge(background, simcluster.Bucket, "small/")
+			if r.Require(err); len(result.PendingNodes) > 0 {
+				r.Fatalf("the nodes %v are pending, expected none", result.PendingNodes)
+			}
+		})
+	})
+}
+
+// About every second seed fails.
+func TestKnownBugPurgeOfSmallSharedSegmentsFailsInAFullCluster(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `purge shard \d+: .*capacity disks are full`, func(t *testing.T) {
+		const nodeCount, diskSize = 5, 3 << 20
+		for seed := uint64(0); seed < 16 && !t.Failed(); seed++ {
+			options := simcluster.Options{
+				Seed: seed, NodeCount: nodeCount, ShardCount: 1, CapacitySize: diskSize, Settings: clustermap.Settings{ChunkSize: 16 << 10},
+				Configure: func(config *node.Config) { config.SplitTileCount = 1000 },
+			}
+			runTrial(t, options, func(r *trial) {
+				r.fillWithRecords([]recordShape{{tileSize: 1500, nameLength: 900}}, nodeCount*diskSize)
+				r.Require(r.observer.deleteTiles(background, r.chooseKeys("", 0.04)...))
+				r.verifyPurge()
+			})
+		}
+	})
+}
