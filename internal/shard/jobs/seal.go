@@ -234,7 +234,7 @@ func (s *Sealer) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liv
 	if !s.isUnderPressure {
 		s.threshold = s.window.getSize(limits, s.term.Now())
 	}
-	threshold, isUnderPressure, pressureLimits := s.threshold, s.isUnderPressure, s.pressure.getLimits(limits)
+	threshold, pressureLimits := s.threshold, s.pressure.getLimits(limits)
 	s.runner.unlock()
 	if !isSealDue(sumSizes(tiles), len(tiles), threshold, limits.getCapacity()) {
 		return nil
@@ -247,11 +247,8 @@ func (s *Sealer) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liv
 		target = max(target, sumSizes(tiles)-planWindowStripes*threshold) // The next plan takes the others.
 	}
 	isEnough := func(restBytes, restCount int) bool { return !isSealDue(restBytes, restCount, target, target) }
-	// Audit records that stay staged would pin journal space.
-	if !isUnderPressure {
-		if stripes := s.packAuditSeparately(tiles, limits, isEnough); len(stripes) > 0 {
-			return stripes
-		}
+	if stripes := s.packAuditSeparately(tiles, limits, isEnough); len(stripes) > 0 {
+		return stripes
 	}
 	return packOlderSlides(tiles, limits, isEnough)
 }

@@ -9,7 +9,6 @@ import (
 	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/monitoring/auditlog"
 	"stripeseal/internal/node"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -20,16 +19,12 @@ func TestAuditRecordsKeepNoReclaimBacklogAfterAllTilesAreDeleted(t *testing.T) {
 }
 
 // While one of five nodes is stopped, nothing is sealed, and the journals fill by more than half.
-func TestKnownBugAuditRecordsSealedUnderJournalPressureKeepABacklog(t *testing.T) {
+func TestAuditRecordsSealedUnderJournalPressureKeepNoReclaimBacklog(t *testing.T) {
 	t.Parallel()
-	limitJournal := func(config *node.Config) { config.JournalCapacity, config.JournalExtentSize = 8<<20, 32<<10 }
-	knownbug.ExpectFailure(t, "the reclaim backlog of 0 tiles is", func(t *testing.T) {
-		checkBacklogAfterAllDeletes(t, true, func(config *node.Config) {
-			enableAudit(config)
-			limitJournal(config)
-		})
+	checkBacklogAfterAllDeletes(t, true, func(config *node.Config) {
+		enableAudit(config)
+		config.JournalCapacity, config.JournalExtentSize = 8<<20, 32<<10
 	})
-	checkBacklogAfterAllDeletes(t, true, limitJournal)
 }
 
 func checkBacklogAfterAllDeletes(t *testing.T, isNodeStopped bool, configure func(*node.Config)) {
