@@ -506,6 +506,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Two completions of one upload both succeeded, and a retained object lost its pieces](bugs/large-objects/second-completion.md)
 - [Shards spent a file system's reserve on different shared segments](bugs/large-objects/shared-parts-spend-file-system-reserve.md)
 - [A tile that was written by multipart upload was sealed twice](bugs/large-objects/small-multipart-upload-sealed-twice.md)
+- [Small multipart overwrites of a Go client without `read` wrote 2.9x](bugs/large-objects/write-only-multipart-overwrites.md)
 - [A writer changed a large object's bytes under an unchanged ETag](bugs/large-objects/writer-alters-committed-pieces.md)
 - [`write` alone could not complete a small multipart upload through the Go client](bugs/large-objects/writer-cannot-complete-small-upload.md)
 
@@ -688,6 +689,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An early seal wrote only its first stripe](bugs/space/early-seal-writes-one-stripe.md)
 - [A large object was sealed whole before its condition failed](bugs/space/failed-condition-seals-object.md)
 - [Small slides cost 2.15x on ext4 (F23)](bugs/space/file-system-amplification.md)
+- [The first wave of deletes took a small shard past 2.0x](bugs/space/first-wave-of-a-small-shard.md)
 - [The repair of a replaced disk did not finish in a full cluster](bugs/space/full-cluster-repair.md)
 - [One refused seal suspended the write budget for 30 s](bugs/space/full-file-system-mark-outlasts-its-cause.md)
 - [After the capacity file system had filled, scattered deletes freed nothing (F7)](bugs/space/full-file-system-never-reclaims.md)
@@ -698,6 +700,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A full SSD was reported as full capacity disks](bugs/space/full-ssd-reported-as-full-disks.md)
 - [Once the index had filled the SSDs, deletes were refused and nodes could not restart (F6)](bugs/space/full-ssds-refuse-deletes.md)
 - [Puts to a flat directory with a slide index stalled](bugs/space/indexed-flat-directory-stalls-puts.md)
+- [A nearly full journal moved two payloads for ever](bugs/space/journal-moves-two-payloads-for-ever.md)
 - [Larger smallest stripes made small journals refuse puts](bugs/space/larger-stripes-fill-journals.md)
 - [A leader whose SSD was full kept its shards, and refused their writes and deletes (F5)](bugs/space/leader-with-full-ssd.md)
 - [Leveling of a full cluster exceeds 2.0x (open)](bugs/space/leveling-of-a-full-cluster.md)
@@ -708,6 +711,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A preallocated capacity file took no seals, and a file system without a size no puts](bugs/space/preallocated-file-takes-no-seals.md)
 - [After the replacement of a dead node, no rebalance restored rack redundancy](bugs/space/rebalance-keeps-stripes-too-wide-for-racks.md)
 - [A rebalance never ended if a destination's file system was full](bugs/space/rebalance-writes-to-a-full-file-system.md)
+- [Waves under 63% had no reclaim bound under load (K27)](bugs/space/reclaim-bound-under-load.md)
 - [Full-cluster tests that failed with some schedules](bugs/space/repair-backoff-blocks-compaction.md)
 - [A repair never ended if its only spare nodes were full](bugs/space/repair-stalls-on-full-spares.md)
 - [Repair waited for a spare node whose file system was full](bugs/space/repair-waits-for-full-file-system.md)

@@ -14,7 +14,7 @@ const (
 	// firstWavePercent is added after a turnover without compaction, so that a first wave of 50%
 	// is reclaimed in full at 8+2.
 	firstWavePercent = 8
-	// firstWaveMargin stays below 2.0, for the padding of a wave's last stripes and the checkpoints that free its segments.
+	// firstWaveMargin is for the padding of a wave's last stripes and the checkpoints that free its segments.
 	firstWaveMargin = 128 << 10
 	// intervalsPerWindow is the resolution of the sliding window.
 	intervalsPerWindow = 16
@@ -167,8 +167,8 @@ func (l *Ledger) exceedsInLastTurnover(percent, storedLogicalBytes int64) bool {
 	return writtenBytes > logicalBytes*percent/100
 }
 
-// getFirstWaveAllowance returns firstWavePercent of a turnover, or less if that is small, less the compaction
-// that preceded the newest interval.
+// getFirstWaveAllowance returns firstWavePercent of a turnover, less the compaction that preceded
+// the newest interval.
 func (l *Ledger) getFirstWaveAllowance(storedLogicalBytes int64) int64 {
 	var logicalBytes, earlierBytes int64
 	for index, past := range l.intervals[:l.count] {
@@ -177,8 +177,14 @@ func (l *Ledger) getFirstWaveAllowance(storedLogicalBytes int64) int64 {
 			earlierBytes += past.compactionBytes
 		}
 	}
-	turnoverBytes := min(logicalBytes, l.getWindowSize(storedLogicalBytes))
-	return max(min(turnoverBytes*firstWavePercent/100, 2*turnoverBytes-computeEarned(turnoverBytes)-firstWaveMargin)-earlierBytes, 0)
+	return max(min(logicalBytes, l.getWindowSize(storedLogicalBytes))*firstWavePercent/100-earlierBytes, 0)
+}
+
+// GetFirstWaveMargin returns the part of GetBudget that compaction must leave, so that a first wave ends
+// firstWaveMargin below 2.0. It is 0 unless the shard is small.
+func (l *Ledger) GetFirstWaveMargin(storedLogicalBytes int64) int64 {
+	unspentBytes := l.getWindowSize(storedLogicalBytes) * (200 - budgetPercent - firstWavePercent) / 100
+	return min(max(firstWaveMargin-unspentBytes, 0), l.getFirstWaveAllowance(storedLogicalBytes))
 }
 
 // Append appends the encoding of the ledger.

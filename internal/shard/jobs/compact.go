@@ -99,6 +99,7 @@ func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment,
 	}
 	totals := c.state.GetTotals()
 	conditions.BudgetBytes, conditions.Cluster = totals.GetCompactionBudget()-c.reservedBytes, c.node.Budget.getAvailable()
+	conditions.BudgetBytes -= totals.Ledger.GetFirstWaveMargin(totals.GetSealedLiveBytes())
 	conditions.BalanceBytes = totals.Ledger.GetBalance() - c.reservedBytes
 	conditions.Cluster.IsLoadStopped = c.node.Budget.isLoadStopped()
 	candidates := c.listCandidates(segments)
