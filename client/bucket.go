@@ -123,6 +123,10 @@ func (c *Client) commitBucketChange(ctx context.Context, request protocol.Bucket
 		return nil, err
 	}
 	request.ID, request.OmitsOtherBuckets = c.newBucketRequestID(ctx, request.Action), true
+	if options := router.GetWriteOptions(ctx); options.GetDigest().IsSet() {
+		timing := options.Caller.GetTiming()
+		request.Call = protocol.Call{Digest: options.GetDigest(), IsRetry: timing.IsRetry, ConnectionID: timing.ConnectionID}
+	}
 	response, err := c.sendConditionalChange(ctx, request)
 	switch {
 	case err != nil:
@@ -138,8 +142,13 @@ func (c *Client) commitBucketChange(ctx context.Context, request protocol.Bucket
 }
 
 // newBucketRequestID returns the same ID in all attempts of an SDK's call, except for the steps that each must repeat.
+// The IDs of requests with one digest are equal only in their short form.
 func (c *Client) newBucketRequestID(ctx context.Context, action protocol.BucketAction) protocol.RequestID {
-	id := router.GetWriteOptions(ctx).GetInvocationID()
+	options := router.GetWriteOptions(ctx)
+	id := options.GetInvocationID()
+	if digest := options.GetDigest(); digest.IsSet() {
+		id = digest.GetLoggedID()
+	}
 	if !id.IsSet() || action == protocol.BucketClose || action == protocol.BucketReopen {
 		return router.NewRequestID(c.scheduler)
 	}
@@ -180,6 +189,8 @@ func (c *Client) sendConditionalChange(ctx context.Context, request protocol.Buc
 		var isAmbiguous bool
 		response, isAmbiguous, err = c.control.call(ctx, rpc.MethodChangeBucket, request, true)
 		switch {
+		case protocol.GetStatus(err) == protocol.StatusPossibleCopy:
+			return response, errPossibleBucketCopy
 		case isAmbiguous && ctx.Err() != nil:
 			return response, fmt.Errorf("%w: %w", ErrUnknownOutcome, ctx.Err())
 		case isAmbiguous:

@@ -52,7 +52,7 @@ func (c *controlCaller) call(ctx context.Context, method rpc.Method, input any, 
 			case response.Status == protocol.StatusOK:
 				c.lastAddress.Store(address)
 				return response, false, nil
-			case response.Status == protocol.StatusInvalid, response.Status == protocol.StatusDenied:
+			case response.Status == protocol.StatusInvalid, response.Status == protocol.StatusDenied, response.Status == protocol.StatusPossibleCopy:
 				return response, isAmbiguous, &protocol.Error{Status: response.Status, Message: response.Message}
 			default:
 				isAmbiguous = isAmbiguous || response.Status == protocol.StatusInterrupted

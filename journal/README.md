@@ -795,6 +795,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`DeletePrefix` returned too low a count, and no error](bugs/write-ordering/prefix-delete-undercounts.md)
 - [Two self-copies both passed `x-amz-copy-source-if-unmodified-since`](bugs/write-ordering/racing-self-copies.md)
 - [A PUT that nginx resent got 503, although its tile was stored](bugs/write-ordering/resent-put-reported-as-refused.md)
+- [An SDK's retry after an hour was a new call (narrowed; the rest is proved)](bugs/write-ordering/retry-after-the-history.md)
 - [A retry of the AWS CLI deleted a later tile](bugs/write-ordering/retry-without-an-id.md)
 - [A second pause, or pipelining, hid a request's wait (A11, row 2)](bugs/write-ordering/second-pause-hides-wait.md)
 - [A slow signer is refused after its own request](bugs/write-ordering/slow-signer-refused-after-own-request.md)

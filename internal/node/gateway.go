@@ -38,7 +38,7 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 	return func(running *Node) {
 		p.gateway.LoadResponses(running.config.SSD)
 		running.config.Server.Handle(rpc.MethodQueryResponse, func(query rpc.Request) ([][]byte, error) {
-			return [][]byte{wire.AppendUvarint(nil, uint64(p.gateway.GetSettledAge(uint32(wire.NewReader(query.Body).Uvarint()))))}, nil
+			return [][]byte{p.gateway.GetResponseState(uint32(wire.NewReader(query.Body).Uvarint())).Encode()}, nil
 		})
 		p.gateway.Attach(running.Client, running.Agent)
 		p.service.Attach(operations.Node{

@@ -30,6 +30,22 @@ class NodeHandler(http.server.BaseHTTPRequestHandler):
             answered_probes.release()
 
 
+class KeepAliveHandler(NodeHandler):
+    """Names the proxy's connection in each response."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self) -> None:
+        self.send_response_only(204 if self.command == "DELETE" else 200)
+        self.send_header("Proxy-Port", str(self.client_address[1]))
+        self.send_header("X-Stripeseal-Leader", "1, https://leader:7401")
+        self.send_header("Content-Length", "0")
+        self.end_headers()
+
+    def do_DELETE(self) -> None:
+        self.do_GET()
+
+
 def create_certificate(directory: Path) -> None:
     """Write the files that the configurations name."""
     certificate_path, key_path = directory / "stripeseal-ca.crt", directory / "s3.key"
@@ -39,10 +55,10 @@ def create_certificate(directory: Path) -> None:
     (directory / "stripeseal.pem").write_text(certificate_path.read_text() + key_path.read_text())
 
 
-def start_node(directory: Path) -> int:
+def start_node(directory: Path, handler: type[NodeHandler] = NodeHandler) -> int:
     server_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     server_context.load_cert_chain(directory / "stripeseal.pem")
-    node = http.server.ThreadingHTTPServer(("127.0.0.1", 0), NodeHandler)
+    node = http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler)
     node.socket = server_context.wrap_socket(node.socket, server_side=True)
     threading.Thread(target=node.serve_forever, daemon=True).start()
     return node.server_port
@@ -93,13 +109,40 @@ def check_affinity(directory: Path) -> None:
         assert ports.count(leader_port) > len(ports) * 2 // 3, f"the ports are {ports}, expected {leader_port}"
 
 
+def check_writes_without_an_id(directory: Path) -> None:
+    """The next request on a node's connection confirms a response, so it must be from the same caller."""
+    node_ports = [start_node(directory, KeepAliveHandler) for _ in range(2)]
+    with run_proxy(directory, "haproxy-affinity.cfg", node_ports) as connection:
+
+        def list_proxy_ports(query: str, headers: dict[str, str]) -> set[str]:
+            ports = set()
+            for index in range(4):
+                connection.request("DELETE", f"/tiles/{index}/tile{query}", headers=headers)
+                with connection.getresponse() as response:
+                    response.read()
+                    ports.add(response.headers["Proxy-Port"])
+            connection.close()
+            return ports
+
+        sdk_headers = {"amz-sdk-invocation-id": "a"}
+        for headers in ({}, sdk_headers | {"User-Agent": "rclone/v1"}):
+            ports = [list_proxy_ports("", headers) for _ in range(5)]
+            assert all(len(own) == 1 for own in ports), f"a caller's writes have used several connections: {ports}"
+            assert len(set().union(*ports)) == len(ports), f"callers have shared a connection: {ports}"
+        for query, headers in (("", sdk_headers), ("?strict-ticket=a", {})):
+            ports = [list_proxy_ports(query, headers) for _ in range(10)]
+            assert len(set().union(*ports)) < len(ports), f"writes with an ID have shared no connection: {ports}"
+
+
 def check_server_lists() -> None:
     """The examples have the nodes of the manual, and the options that a machine's failure needs."""
     hosts = re.findall(r"(10\.0\.0\.\d+):7400", Path("docs/deployment.md").read_text().partition("--nodes ")[2].splitlines()[0])
     assert hosts, "docs/deployment.md has no --nodes"
     for name in ("haproxy.cfg", "haproxy-affinity.cfg"):
         config = Path("deploy", name).read_text()
-        assert re.findall(r"(?m)^  server \S+ (\S+):7401 tcp-ut ", config) == hosts, f"{name} lacks a node or tcp-ut"
+        for section in re.split(r"(?m)^(?:listen|backend) ", config)[1:]:
+            listed = re.findall(r"(?m)^  server \S+ (\S+):7401 tcp-ut ", section)
+            assert listed == hosts, f"{name} lacks a node or tcp-ut"
         for option in ("redispatch 1", "srvtcpka"):
             assert f"  option {option}\n" in config, f"{name} lacks option {option}"
     targets = Path("deploy/prometheus.yml").read_text()
@@ -111,3 +154,4 @@ if __name__ == "__main__":
     create_certificate(Path(sys.argv[1]))
     check_probe(Path(sys.argv[1]))
     check_affinity(Path(sys.argv[1]))
+    check_writes_without_an_id(Path(sys.argv[1]))

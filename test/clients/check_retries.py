@@ -7,9 +7,11 @@ import concurrent.futures
 import contextlib
 import http.client
 import os
+import re
 import select
 import socket
 import socketserver
+import struct
 import subprocess
 import sys
 import threading
@@ -27,7 +29,14 @@ SOURCE = DIRECTORY / "tile"
 CONTENT, LATER_CONTENT = b"first", b"later"
 # A second call relies on the gateway's knowledge of these defaults.
 MAX_ATTEMPT_COUNTS = {"aws": 3, "s5cmd": 11, "rclone": 30}
+# More than the defaults of the AWS CLI, and fewer than the gateway assumes for an unknown client.
+RAISED_ATTEMPT_COUNT = 5
 STORE = boto3.client("s3")
+CURL = [
+    *f"curl --fail --silent --retry {RAISED_ATTEMPT_COUNT - 1} --retry-all-errors --retry-delay 1".split(),
+    *["--aws-sigv4", "aws:amz:us-east-1:s3", "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"],
+    *["--user", f"{os.environ['AWS_ACCESS_KEY_ID']}:{os.environ['AWS_SECRET_ACCESS_KEY']}"],
+]
 
 BOTO3_SCRIPT = """
 import boto3, sys
@@ -57,14 +66,17 @@ for operation in operations.split(","):
 
 
 class LossyRelay(socketserver.ThreadingTCPServer):
-    """Discards the first successful response to a write of key, calls on_loss, and closes that connection."""
+    """Discards the first successful response to a write of key, calls on_loss, and closes that connection.
+
+    With resets_gateway, the gateway gets a reset, as from a host that has not read the response.
+    """
 
     daemon_threads = True
 
-    def __init__(self, key: str, on_loss: Callable[[], object]) -> None:
+    def __init__(self, key: str, on_loss: Callable[[], object], resets_gateway: bool = False) -> None:
         super().__init__(("127.0.0.1", 0), RelayHandler)
         self.key, self.on_loss, self.has_lost = key.encode(), on_loss, False
-        self.attempt_count = 0
+        self.attempt_count, self.resets_gateway = 0, resets_gateway
         self.endpoint = f"http://127.0.0.1:{self.server_address[1]}"
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -82,11 +94,14 @@ class RelayHandler(socketserver.BaseRequestHandler):
                     gateway.sendall(data)
                 elif b"\r\n\r\n" in (response := response + data):
                     is_write = request.startswith((b"PUT", b"DELETE", b"POST")) and self.server.key in request
+                    is_write = is_write and not re.match(rb"[^ ]+ [^ ]*[?&](partNumber|uploads)\b", request)
                     is_interim = response.startswith(b"HTTP/1.1 1")
                     self.server.attempt_count += is_write and not is_interim
                     if is_write and response.startswith(b"HTTP/1.1 2") and not self.server.has_lost:
                         self.server.has_lost = True
                         self.server.on_loss()
+                        if self.server.resets_gateway:
+                            gateway.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
                         return
                     self.request.sendall(response)
                     request, response = request if is_interim else b"", b""
@@ -94,10 +109,15 @@ class RelayHandler(socketserver.BaseRequestHandler):
 
 def run_client(client: str, operation: str, key: str, endpoint: str) -> subprocess.CompletedProcess[str]:
     url, remote, is_put = f"s3://{BUCKET}/{key}", f"store:{BUCKET}/{key}", operation == "put"
+    aws_arguments = ["cp", str(SOURCE), url] if is_put else ["rm", url]
     commands: dict[str, list[str | Path]] = {
-        "aws": ["aws", "s3", "cp", SOURCE, url] if is_put else ["aws", "s3", "rm", url],
+        "aws": ["aws", "s3", *aws_arguments],
         "s5cmd": ["s5cmd", "cp", SOURCE, url] if is_put else ["s5cmd", "rm", url],
         "rclone": ["rclone", "copyto", SOURCE, remote] if is_put else ["rclone", "deletefile", remote],
+        "raised-aws": ["env", f"AWS_MAX_ATTEMPTS={RAISED_ATTEMPT_COUNT}", "aws", "s3", *aws_arguments],
+        "curl": [*CURL, f"{endpoint}/{BUCKET}/{key}", *(["-T", str(SOURCE)] if is_put else ["-X", "DELETE"])],
+        "rclone-copy": ["rclone", "copyto", f"store:{BUCKET}/source", remote],
+        "rclone-multipart": ["rclone", "copyto", "--s3-upload-cutoff", "0", SOURCE, remote],
         "boto3": [sys.executable, "-c", BOTO3_SCRIPT, operation, BUCKET, key, SOURCE],
         "pyarrow": [PYARROW_PYTHON, "-c", PYARROW_SCRIPT, operation, BUCKET, key, SOURCE],
     }
@@ -122,7 +142,7 @@ def write_tile(key: str, content: bytes | None) -> None:
 def check_lost_response(client: str, operation: str) -> None:
     key, later = f"{client}/lost-{operation}", None if operation == "put" else LATER_CONTENT
     write_tile(key, b"old")
-    with LossyRelay(key, lambda: write_tile(key, later)) as relay:
+    with LossyRelay(key, lambda: write_tile(key, later), client in ("curl", "raised-aws")) as relay:
         result = run_client(client, operation, key, relay.endpoint)
         relay.shutdown()
     assert relay.has_lost, f"{key}: no response was lost: {result.stderr}"
@@ -142,6 +162,18 @@ def check_second_call(client: str, operation: str) -> None:
             result = run_client(client, operation, key, ENDPOINT)  # A new leader counts the attempts from zero.
         assert result.returncode == 0, f"{key}: {result.stderr}"
         assert read_tile(key) == expected, f"{key}: the call had no effect"
+
+
+def check_bucket_deletion() -> None:
+    name = "recreated"
+    command = ["aws", "s3", "rb", f"s3://{name}", "--endpoint-url"]
+    STORE.create_bucket(Bucket=name)
+    with LossyRelay(name, lambda: STORE.create_bucket(Bucket=name)) as relay:
+        result = subprocess.run([*command, relay.endpoint], capture_output=True, text=True, check=False)
+        relay.shutdown()
+    assert relay.has_lost, f"{name}: no response was lost: {result.stderr}"
+    assert name in [bucket["Name"] for bucket in STORE.list_buckets()["Buckets"]], "a retry has deleted a later bucket"
+    subprocess.run([*command, ENDPOINT], capture_output=True, check=True)
 
 
 def check_forked_workers() -> None:
@@ -178,14 +210,21 @@ def check_resent_presigned_put() -> None:
 def main() -> None:
     SOURCE.write_bytes(CONTENT)
     STORE.create_bucket(Bucket=BUCKET)
+    write_tile("source", CONTENT)
     # Most of the time is the backoff of s5cmd and rclone.
     with concurrent.futures.ThreadPoolExecutor(8) as executor:
         checks = [
             executor.submit(check, client, operation)
             for check in (check_lost_response, check_second_call)
-            for client in ("s5cmd", "rclone", "aws", "boto3", "pyarrow")
+            for client in ("s5cmd", "rclone", "aws", "boto3", "pyarrow", "raised-aws", "curl")
             for operation in ("put", "delete")
         ]
+        checks += [
+            executor.submit(check, client, "put")
+            for check in (check_lost_response, check_second_call)
+            for client in ("rclone-copy", "rclone-multipart")
+        ]
+        checks.append(executor.submit(check_bucket_deletion))
         check_forked_workers()
         check_resent_presigned_put()
         failures = [repr(check.exception()) for check in checks if check.exception() is not None]

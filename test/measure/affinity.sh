@@ -15,9 +15,12 @@ trap 'kill $proxy_pid 2>/dev/null || true; "$stripeseal" cluster down --dir "$cl
 # The generator trusts the cluster's authority, so the proxy uses the certificate of a node.
 cat "$cluster"/tls/node.{crt,key} >"$work_directory/stripeseal.pem"
 cp "$cluster/tls/ca.crt" "$work_directory/stripeseal-ca.crt"
-sed -e '/^  server /d' -e "s|/etc/haproxy|$work_directory|" -e "s|:7401|127.0.0.1:$proxy_port|" "$(dirname "$0")/../../deploy/haproxy-affinity.cfg" >"$config"
+"$stripeseal" status --dir "$cluster" --json | jq --raw-output '.nodes[] | "  server node-\(.id) \(.s3_endpoint | ltrimstr("https://"))"' >"$work_directory/servers"
+sed -e "/# List every node/r $work_directory/servers" -e '/^  server /d' -e "s|/etc/haproxy|$work_directory|" -e "s|:7401|127.0.0.1:$proxy_port|" \
+	"$(dirname "$0")/../../deploy/haproxy-affinity.cfg" >"$config"
+# The generator stands for an SDK, whose writes have IDs.
+sed -i '/use_backend/d' "$config"
 [[ $3 == on ]] || sed -i '/use-server/d' "$config"
-"$stripeseal" status --dir "$cluster" --json | jq --raw-output '.nodes[] | "  server node-\(.id) \(.s3_endpoint | ltrimstr("https://"))"' >>"$config"
 printf 'global\n  nbthread 4\n  maxconn 4000\n' >>"$config"
 haproxy -f "$config" &
 proxy_pid=$!

@@ -30,7 +30,7 @@ func ClassifyAct(err error) audit.Outcome {
 		return audit.OutcomeOK
 	case errors.Is(err, ErrNotAdmin), hasStatus && failure.Status == protocol.StatusDenied:
 		return audit.OutcomeDenied
-	case hasStatus && failure.Status != protocol.StatusInterrupted:
+	case hasStatus && failure.Status != protocol.StatusInterrupted && failure.Status != protocol.StatusPossibleCopy:
 		return audit.OutcomeFailed
 	}
 	return audit.OutcomeUnknown

@@ -67,7 +67,7 @@ func (c *leaderClient) chooseAddress(known *clustermap.Map, attempt uint64) stri
 	return known.Nodes[index-len(c.seeds)].Address
 }
 
-// call retries until the leader answers or timeout elapses. Its error has StatusInvalid, StatusDenied,
+// call retries until the leader answers or timeout elapses. Its error has StatusInvalid, StatusDenied, StatusPossibleCopy,
 // StatusUnavailable if the request had no effect, or StatusInterrupted if it may have had one.
 func (c *leaderClient) call(ctx context.Context, known *clustermap.Map, request leaderRequest, timeout time.Duration) (leaderResponse, *protocol.Error) {
 	request.Format, request.MaxLevel = requestFormat, clustermap.LatestLevel
@@ -174,7 +174,7 @@ func (c *leaderCall) sendRequest(ctx context.Context, address string, isDirect b
 	case response.Status == protocol.StatusOK:
 		c.leaderAddress.Store(new(cmp.Or(response.LeaderAddress, address)))
 		c.answer = &response
-	case response.Status == protocol.StatusInvalid, response.Status == protocol.StatusDenied:
+	case response.Status == protocol.StatusInvalid, response.Status == protocol.StatusDenied, response.Status == protocol.StatusPossibleCopy:
 		c.answer = &response
 	case response.Status == protocol.StatusInterrupted:
 		c.status = response.Status

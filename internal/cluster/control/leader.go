@@ -29,6 +29,7 @@ type leader struct {
 	commitLock    *sched.Semaphore
 	subjects      subjectLog
 	closedBuckets closedBuckets
+	bucketCalls   bucketCallLog
 	monitorSignal sched.Signal
 	publishSignal sched.Signal
 	// proposal is the last one. It is done before the next change is computed.
@@ -60,6 +61,7 @@ func startLeader(replica *group, term uint64, counters counterTable) *leader {
 		publishSignal: config.Scheduler.NewSignal(),
 		reports:       map[clustermap.ShardID]timedReport{},
 	}
+	started.bucketCalls.start(replica.agent, replica.requestIDs)
 	started.proposal.Store(&proposal{})
 	started.getProposal().done.Set()
 	config.Logger.Info("leading the control group", "term", term)
@@ -188,19 +190,7 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 	case request.Join != nil:
 		err = l.commitRequest(protocol.RequestID{}, func(current *state) (*delta, error) { return l.planJoin(current, request.Join, request.MaxLevel) })
 	case request.Bucket != nil:
-		plan := func(current *state) (*delta, error) {
-			now, err := l.readBucketTime(current, request.Bucket)
-			if err != nil {
-				return nil, err
-			}
-			return planBucketChange(current, request.Bucket, now)
-		}
-		// Closing a bucket must not make the expected version of its own deletion stale.
-		plan = l.subjects.requireUnchanged(request.Bucket.ExpectedVersion, listBucketSubjects(request.Bucket), request.Bucket.Action != protocol.BucketClose, plan)
-		err = l.commitChange(request.Bucket.ID, getPublishTimeout(request.Bucket.Action), l.subjects.detectCopy(request.Bucket, plan))
-		if err == nil && request.Bucket.Action == protocol.BucketClose {
-			l.closedBuckets.recordClose(l.group.getState().Buckets[request.Bucket.Name], request.Bucket.SendsRenewals, l.config.Scheduler.Now())
-		}
+		err = l.commitBucketChange(request.Bucket)
 	case request.Admin != nil && request.Admin.Action == FinalizeUpgrade:
 		err = l.finalizeUpgrade(request.Admin.ID, request.Admin.Level)
 	case request.Admin != nil && request.Admin.Action == ConfirmTime:
@@ -236,6 +226,8 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		response.Outcome = protocol.OutcomeConditionFailed
 	case errors.Is(err, errStaleVersion):
 		response.Outcome, response.IsVersionStale, response.IsPossibleCopy = protocol.OutcomeConditionFailed, true, errors.Is(err, errPossibleCopy)
+	case errors.Is(err, errPossibleRetry):
+		return leaderResponse{Status: protocol.StatusPossibleCopy, Message: err.Error()}
 	case errors.Is(err, errBucketNotFound):
 		response.Outcome = protocol.OutcomeNotFound
 	case hasStatus:

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +22,28 @@ type retryProfile struct {
 	retryDelay, proxiedRetryDelay time.Duration
 	// needsFailure means that a response counts as delivered unless its connection has failed.
 	needsFailure bool
+	// isUnknown and isCommand are protocol.RequestDigest.HasUnknownClient and IsFromCommand.
+	isUnknown, isCommand bool
+}
+
+// unknownProfile describes any other client without an ID, and a proxy that resends its requests. The count is the highest
+// default of the common S3 libraries. Such a client may open a connection for each call, and never retry.
+var unknownProfile = retryProfile{product: "unknown", maxAttemptCount: 11, needsFailure: true, isUnknown: true}
+
+// resettingProxyHeader is set by a proxy that has one connection for each caller's, and ends it with a reset.
+const resettingProxyHeader = "x-stripeseal-closes-by-reset"
+
+// newResponse returns the record for a response to such a client.
+func (p *retryProfile) newResponse(isProxied, isProxyResetting bool) *loggedResponse {
+	response := &loggedResponse{retryDelay: p.retryDelay, resetRetryDelay: protocol.MaxUnmarkedRetryDelay, needsFailure: p.needsFailure}
+	if isProxied {
+		response.retryDelay = p.proxiedRetryDelay
+	}
+	// A proxy also resets the connections that it no longer needs, and an unknown client may not retry a refusal.
+	if isProxyResetting || p.isUnknown {
+		response.resetRetryDelay, response.ignoresReset = response.retryDelay, isProxied && !isProxyResetting
+	}
+	return response
 }
 
 // newPresignedProfile describes a proxy or a browser that resends a presigned request once. The holder of the URL may also
@@ -32,19 +55,30 @@ func newPresignedProfile(signatureHash uint32) *retryProfile {
 // unmarkedProfiles are the clients that do not number their attempts.
 var unmarkedProfiles = []retryProfile{
 	// The CRT transfer client of the AWS CLI names both products.
-	{product: "CRTS3NativeClient/", maxAttemptCount: 6, retryDelay: 2 * time.Second, proxiedRetryDelay: 2 * time.Second},
-	{product: "aws-cli/", maxAttemptCount: 3, retryDelay: protocol.MaxUnmarkedRetryDelay, proxiedRetryDelay: 2 * time.Second},
+	{product: "CRTS3NativeClient/", maxAttemptCount: 6, retryDelay: 2 * time.Second, proxiedRetryDelay: 2 * time.Second, isCommand: true},
+	{product: "aws-cli/", maxAttemptCount: 3, retryDelay: 5 * time.Minute, proxiedRetryDelay: 2 * time.Second, isCommand: true},
 	// The count is that of s5cmd.
-	{product: "aws-sdk-go/1", maxAttemptCount: 11},
+	{product: "aws-sdk-go/1", maxAttemptCount: 11, isCommand: true},
 	// Each put has ten attempts with IDs of their own, in each of three passes.
-	{product: "rclone/", maxAttemptCount: 30},
+	{product: "rclone/", maxAttemptCount: 30, isCommand: true},
 }
+
+// rcloneCommitProfile describes rclone's copies and completions. They have IDs, but rclone deletes the key if it then
+// finds other content there, and starts another pass with a new ID and a new upload. The count is that of its passes.
+var rcloneCommitProfile = retryProfile{product: "rclone/", maxAttemptCount: 3, isCommand: true}
+
+// statusUnknownOutcomeFinal replaces 500 for rcloneCommitProfile. rclone would repeat each pass a hundred times, for ten minutes.
+const statusUnknownOutcomeFinal = http.StatusLoopDetected
 
 // forkUnsafeProducts draw their IDs from a generator whose state a forked process inherits.
 var forkUnsafeProducts = []string{"aws-sdk-cpp/", "aws-sdk-rust/"}
 
-// findRetryProfile returns nil for a client that has unique IDs, or is not known to retry. attempt is amz-sdk-request.
-func findRetryProfile(userAgent, sdkID, attempt string) *retryProfile {
+// findRetryProfile returns nil for a client that has unique IDs, or is unknown. attempt is amz-sdk-request.
+// isCommit means a CopyObject or a CompleteMultipartUpload.
+func findRetryProfile(userAgent, sdkID, attempt string, isCommit bool) *retryProfile {
+	if isCommit && strings.Contains(userAgent, rcloneCommitProfile.product) {
+		return &rcloneCommitProfile
+	}
 	if sdkID == "" || hasAttemptField(attempt, "max=1") {
 		for index := range unmarkedProfiles {
 			if strings.Contains(userAgent, unmarkedProfiles[index].product) {

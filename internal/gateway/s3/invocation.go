@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -33,40 +34,49 @@ func (r *request) identifyWrite() error {
 	r.connection.writeOptions.ReadsSource = r.Headers.Has("x-amz-copy-source")
 	current := &r.connection.arrival
 	sdkID, attempt := r.Headers.Get("amz-sdk-invocation-id"), r.Headers.Get("amz-sdk-request")
-	profile := findRetryProfile(r.Headers.Get("user-agent"), sdkID, attempt)
+	isCompletion := r.Method == http.MethodPost && r.Query.Has(uploadIDParameter)
+	isCommit := isCompletion || r.connection.writeOptions.ReadsSource && !r.Query.Has(uploadIDParameter)
+	profile := findRetryProfile(r.Headers.Get("user-agent"), sdkID, attempt, isCommit)
 	current.isRetry = sdkID != "" && !hasAttemptField(attempt, "attempt=1")
 	if sdkID != "" && profile == nil {
-		current.invocationID = r.deriveInvocationID(sdkID)
+		current.invocationID = r.deriveInvocationID(sdkID, "")
 		current.signatureHash ^= uint32(xxh3.HashStringSeed(attempt, current.invocationID.GetShortID()))
 		return nil
 	}
 	// Without an ID, two calls in one second can have the same bytes. Behind a proxy, the second is more likely a copy.
 	isProxied := !r.exchange.Request.Header.IsHTTP11() || r.Headers.Has("via") || r.Headers.Has("x-forwarded-for")
 	current.isSignatureUnique = isProxied && current.signedAt != 0
-	if profile == nil && !r.authorization.ExpiresAt.IsZero() {
-		profile = newPresignedProfile(r.authorization.HashSignature())
-	}
-	if profile == nil {
+	switch {
+	case r.ticket != nil:
 		return nil
+	case profile == nil && !r.authorization.ExpiresAt.IsZero():
+		profile = newPresignedProfile(r.authorization.HashSignature())
+	case profile == nil:
+		profile = &unknownProfile
 	}
-	retryDelay := profile.retryDelay
 	// These clients keep their connections open, so only a proxy asks for a close.
-	if isProxied || r.exchange.Request.ConnectionClose() {
-		retryDelay = profile.proxiedRetryDelay
-	}
+	isProxied = isProxied || r.exchange.Request.ConnectionClose()
 	if profile.maxAttemptCount > 0 {
 		// An ID for each attempt tells only its copies from all other requests.
 		if sdkID != "" {
 			current.isSignatureUnique, current.signatureHash = current.signedAt != 0, current.signatureHash^uint32(xxh3.HashString(sdkID))
 		}
-		sdkID, current.isRetry = profile.product, false
+		sdkID, current.isRetry = profile.product, current.isRetry && profile == &rcloneCommitProfile
 	} else {
-		current.fallbackID = r.deriveInvocationID(sdkID)
+		current.fallbackID = r.deriveInvocationID(sdkID, "")
 	}
-	response := r.server.responses.add(&loggedResponse{socket: &r.connection.socket, retryDelay: retryDelay, needsFailure: profile.needsFailure})
-	r.connection.lastResponse.Store(response)
+	// HAProxy resets its idle connections, and shows itself by default only by the lower case of header names.
+	hasLowerCase := profile.isUnknown && bytes.Contains(r.exchange.Request.Header.RawHeaders(), []byte("host: "))
+	response := profile.newResponse(isProxied || hasLowerCase, r.Headers.Has(resettingProxyHeader))
+	response.socket = &r.connection.socket
+	r.connection.lastResponse.Store(r.server.responses.add(response))
+	var ignoredParameter string
+	if profile == &rcloneCommitProfile {
+		ignoredParameter, response.endsAtUnknownOutcome = uploadIDParameter, true
+	}
 	current.digest = protocol.RequestDigest{
-		Hash: r.deriveInvocationID(sdkID).GetShortID(), MaxAttemptCount: profile.maxAttemptCount,
+		Hash: r.deriveInvocationID(sdkID, ignoredParameter).GetShortID(), MaxAttemptCount: profile.maxAttemptCount,
+		HasUnknownClient: profile.isUnknown, IsFromCommand: profile.isCommand && !isProxied,
 		Response: protocol.ResponseID{Node: uint32(r.server.config.GetNodeID()), Number: response.number},
 	}
 	return nil
@@ -80,7 +90,7 @@ func (r *request) identifyContent(digest *[md5.Size]byte) {
 }
 
 // deriveInvocationID limits an SDK's ID to one credential and one request, so that no other write can pass for its retry.
-func (r *request) deriveInvocationID(sdkID string) protocol.InvocationID {
+func (r *request) deriveInvocationID(sdkID, ignoredParameter string) protocol.InvocationID {
 	// A sum does not depend on the order of the fields.
 	var fieldHash uint64
 	for _, header := range r.Headers {
@@ -89,7 +99,7 @@ func (r *request) deriveInvocationID(sdkID string) protocol.InvocationID {
 		}
 	}
 	for _, parameter := range r.Query {
-		if !strings.HasPrefix(parameter.Name, "X-Amz-") {
+		if !strings.HasPrefix(parameter.Name, "X-Amz-") && parameter.Name != ignoredParameter {
 			fieldHash += xxh3.HashStringSeed(parameter.Value, ^xxh3.HashString(parameter.Name))
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
 )
 
 const invocationHeader = "amz-sdk-invocation-id: a"
@@ -23,12 +24,21 @@ type resendingStore struct {
 	signatureHash     atomic.Uint32
 	modificationLimit atomic.Int64
 	invocationID      atomic.Value
+	digest            atomic.Value
+}
+
+// isIdentified leaves out a digest, whose earlier request has had its response.
+func isIdentified(ctx context.Context) bool {
+	options := router.GetWriteOptions(ctx)
+	_, isOld := options.GetSignature()
+	return isOld || options.Caller != nil && options.Caller.GetTiming().IsSignatureUnique || options.GetInvocationID().IsSet()
 }
 
 func (s *resendingStore) Put(ctx context.Context, bucket string, source client.Tile) (client.Info, error) {
+	s.digest.Store(router.GetWriteOptions(ctx).GetDigest())
 	s.invocationID.Store(router.GetWriteOptions(ctx).GetInvocationID())
 	hash, _ := router.GetWriteOptions(ctx).GetSignature()
-	if s.signatureHash.Store(hash); router.GetWriteOptions(ctx).IsCopyDetectable() {
+	if s.signatureHash.Store(hash); isIdentified(ctx) {
 		return client.Info{}, client.ErrUnknownOutcome
 	}
 	return s.fakeStore.Put(ctx, bucket, source)
@@ -43,7 +53,7 @@ func (s *resendingStore) Delete(ctx context.Context, bucket, key string) error {
 }
 
 func (s *resendingStore) DeleteIf(ctx context.Context, bucket, key string, condition client.Condition) error {
-	if router.GetWriteOptions(ctx).IsCopyDetectable() {
+	if isIdentified(ctx) {
 		return client.ErrUnknownOutcome
 	}
 	return s.fakeStore.DeleteIf(ctx, bucket, key, condition)
@@ -131,4 +141,19 @@ func TestEqualSignatureIsACopyOnlyBehindAProxy(t *testing.T) {
 	}
 	head := strings.Replace(gateway.formatHead(adminKey, "PUT", "/tiles/k", "content-length: 0"), "HTTP/1.1", "HTTP/1.0", 1)
 	checkEqual(t, "HTTP/1.0 is left to the shard", strings.Contains(gateway.sendText(head).body, "InternalError"), true)
+}
+
+func TestEveryWriteWithoutAnIDHasADigest(t *testing.T) {
+	gateway, store := startResendingGateway(t)
+	for userAgent, isUnknown := range map[string]bool{"curl/8.0": true, "": true, "aws-cli/2.34.24": false} {
+		getDigest := func(content string) protocol.RequestDigest {
+			gateway.checkRequest("200", adminKey, "PUT", "/tiles/k", content, "user-agent: "+userAgent)
+			return store.digest.Load().(protocol.RequestDigest)
+		}
+		first := getDigest("a")
+		checkEqual(t, "the digest is set", first.IsSet(), true)
+		checkEqual(t, "HasUnknownClient", first.HasUnknownClient, isUnknown)
+		checkEqual(t, "hash of an equal request", getDigest("a").Hash, first.Hash)
+		checkEqual(t, "other content has the same hash", getDigest("b").Hash == first.Hash, false)
+	}
 }

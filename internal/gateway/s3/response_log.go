@@ -18,9 +18,9 @@ const (
 	maxEndedResponseCount = 1 << 16
 	// maxDeliveryWait covers a commit and a delayed acknowledgement, and is below the timeout of a leader's query.
 	maxDeliveryWait, deliveryPollInterval = 200 * time.Millisecond, time.Millisecond
-	// deliveredAge is the result of GetSettledAge for a response that has reached its caller.
+	// deliveredAge is the protocol.ResponseState.SettledAge of a response that has reached its caller.
 	deliveredAge = 24 * time.Hour
-	unknownAge   = -1
+	unknownAge   = protocol.UnknownResponseAge
 )
 
 // responseLog has the responses to the writes with a protocol.RequestDigest that may not have reached their callers. A further
@@ -39,14 +39,18 @@ type responseLog struct {
 // loggedResponse is guarded by the mutex of its responseLog.
 type loggedResponse struct {
 	number uint32
-	// These are from the caller's retryProfile.
-	retryDelay   time.Duration
-	needsFailure bool
+	// These are from the caller's retryProfile. resetRetryDelay replaces retryDelay if a reset follows the response.
+	retryDelay, resetRetryDelay time.Duration
+	needsFailure, ignoresReset  bool
+	// endsAtUnknownOutcome selects statusUnknownOutcomeFinal.
+	endsAtUnknownOutcome bool
 	// socket is nil once the response has ended. answeredAt is 0 while its handler runs.
 	socket     *callerSocket
 	answeredAt time.Duration
 	// isFinal means that the gateway closes the connection after the response.
 	isFinal bool
+	// closedAt is when the connection has ended after the response, or 0.
+	closedAt time.Duration
 	// The caller counts as waiting until settledAt, and its retry arrives before expiresAt.
 	settledAt, expiresAt time.Duration
 }
@@ -99,7 +103,11 @@ func (c *connection) updateResponse(update func(*responseLog, *loggedResponse)) 
 func (c *connection) noteAnswer(exchange *fasthttp.RequestCtx) {
 	c.updateResponse(func(log *responseLog, response *loggedResponse) {
 		response.answeredAt, response.isFinal = sched.Real{}.Now(), exchange.Request.ConnectionClose() || exchange.Response.ConnectionClose()
-		if exchange.Response.StatusCode() == http.StatusInternalServerError || c.socket.getState() == socketClosed {
+		isUnknown := exchange.Response.StatusCode() == http.StatusInternalServerError
+		if isUnknown && response.endsAtUnknownOutcome {
+			exchange.SetStatusCode(statusUnknownOutcomeFinal)
+		}
+		if isUnknown || c.socket.getState() == socketClosed {
 			log.endResponse(response, protocol.MaxUnmarkedRetryDelay)
 		}
 	})
@@ -115,35 +123,62 @@ func (c *connection) confirmResponse() {
 // noteClose precedes the close of the socket.
 func (c *connection) noteClose() {
 	c.updateResponse(func(log *responseLog, response *loggedResponse) {
-		switch {
-		case !response.hasOrderlyEnd():
+		switch isReset, isAcknowledged := response.getOutputState(); {
+		case !response.isSent(), !isReset && !isAcknowledged:
 			log.endResponse(response, protocol.MaxUnmarkedRetryDelay)
-		case response.needsFailure:
+		case isReset && response.ignoresReset, !isReset && response.needsFailure:
 			log.removeResponse(response)
+		case isReset:
+			response.closedAt = sched.Real{}.Now()
+			log.endResponse(response, response.resetRetryDelay)
 		default:
+			response.closedAt = sched.Real{}.Now()
+			isIdle := !response.isFinal && c.socket.getState() != socketClosed
 			log.endResponse(response, response.retryDelay)
+			// Whatever holds the response may also hold this close.
+			if isIdle {
+				response.keepForRetries()
+			}
 		}
 	})
 }
 
-// hasOrderlyEnd describes a connection that either side is closing.
-func (r *loggedResponse) hasOrderlyEnd() bool {
-	isReset, isAcknowledged := true, false
+// keepForRetries keeps an ended response for as long as a leader may ask for it.
+func (r *loggedResponse) keepForRetries() {
+	r.expiresAt = r.settledAt + protocol.MaxUnmarkedRetryDelay + retryTransitTime
+}
+
+// getOutputState describes a connection that either side is closing. The gateway waits for no acknowledgement of a final response.
+func (r *loggedResponse) getOutputState() (isReset, isAcknowledged bool) {
+	isReset = true
 	_ = r.socket.Control(func(descriptor uintptr) { isReset, isAcknowledged = getOutputState(int(descriptor)) }) // Fails only after Close.
-	return r.isSent() && !isReset && (isAcknowledged || r.isFinal)
+	return isReset, isAcknowledged || r.isFinal
 }
 
 func (r *loggedResponse) isSent() bool {
 	return r.answeredAt != 0 && time.Duration(r.socket.lastWriteStart.Load()) >= r.answeredAt
 }
 
-// GetSettledAge returns for how long the caller of the response with number is known not to have waited for it.
-// It is 0 if the caller may still send a retry, and unknownAge if a crashed process of this node has sent the response.
-func (s *Server) GetSettledAge(number uint32) time.Duration {
+// GetResponseState serves rpc.MethodQueryResponse.
+func (s *Server) GetResponseState(number uint32) protocol.ResponseState {
 	for deadline := time.Now().Add(maxDeliveryWait); ; time.Sleep(deliveryPollInterval) {
 		if age, isInFlight := s.responses.getSettledAge(number); !isInFlight || time.Now().After(deadline) {
-			return age
+			return protocol.ResponseState{SettledAge: age, ClosedAge: s.responses.getClosedAge(number)}
 		}
+	}
+}
+
+// getClosedAge counts the connections of an earlier process as closed long ago.
+func (l *responseLog) getClosedAge(number uint32) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch response := l.unconfirmed[number]; {
+	case response == nil:
+		return deliveredAge
+	case response.closedAt == 0:
+		return 0
+	default:
+		return max(sched.Real{}.Now()-response.closedAt, 1)
 	}
 }
 
@@ -159,13 +194,12 @@ func (l *responseLog) getSettledAge(number uint32) (age time.Duration, isInFligh
 		return deliveredAge, false
 	case response.socket == nil:
 		// The leader may refuse attempts for a while, and its successor must get the same answer.
-		response.expiresAt = response.settledAt + protocol.MaxUnmarkedRetryDelay + retryTransitTime
+		response.keepForRetries()
 		return max(now-response.settledAt, 0), false
 	case response.retryDelay > 0:
 		return 0, false
 	}
-	state := response.socket.getState()
-	if state == socketAcknowledged && response.isSent() || response.needsFailure && (state != socketClosed || response.hasOrderlyEnd()) {
+	if response.socket.getState() == socketAcknowledged && response.isSent() {
 		return deliveredAge, false
 	}
 	return 0, true

@@ -6,6 +6,7 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (
@@ -23,10 +24,15 @@ func (x *SlideIndexer) scheduleHistoryExpiry(clusterMap *clustermap.Map) {
 	}
 	x.runner.postpone(jobHistoryExpiry, historyExpiryInterval)
 	now, isAgreed := x.term.Clock.Read()
-	before := now.Timestamp.Add(-max(clusterMap.Settings.GetSlideIndexDelay(), minHistoryDuration))
+	keptDuration := max(clusterMap.Settings.GetSlideIndexDelay(), minHistoryDuration)
+	// The retry of an S3 write needs its details.
+	if x.state.GetHistory().HasPutsWithID() {
+		keptDuration = max(keptDuration, protocol.MaxUnmarkedRetryDelay)
+	}
+	before := now.Timestamp.Add(-keptDuration)
 	expiry := &state.ExpireHistoryOperation{Before: before.UnixMilli(), Time: now.Timestamp.UnixMilli()}
 	minKeyCount := cmp.Or(x.node.SlideIndex.BlockTileCount, minExpiredKeyCount)
-	if isAgreed && x.state.GetHistory().CountExpiredKeys(expiry.Before, expiry.Time) >= minKeyCount {
+	if isAgreed && x.state.GetHistory().CountExpiredKeys(expiry.Before, expiry.Time, clusterMap.HasLevel(clustermap.Level4)) >= minKeyCount {
 		x.runner.start(task{kind: jobHistoryExpiry, run: func() error { return x.term.CommitWithRetry(expiry, nil) }})
 	}
 }

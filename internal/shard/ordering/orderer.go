@@ -7,6 +7,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/replication"
+	"stripeseal/internal/cluster/retries"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
@@ -42,14 +43,14 @@ type Orderer struct {
 	history *writehistory.History
 	catalog *catalog.Registry
 	running sequencer.RunningWrites
-	// digestRefusals counts the refused retries of each applied request. deliveredResponses saves queries. See checkDigest.
-	digestRefusals     recentCounts[appliedRequest]
-	deliveredResponses recentCounts[protocol.ResponseID]
+	retries retries.Detector
 }
 
 // NewOrderer returns the Orderer of a term that has started.
 func (n *Node) NewOrderer(term *leadership.Term, registry *catalog.Registry) *Orderer {
-	return &Orderer{node: n, term: term, history: term.State.GetHistory(), catalog: registry}
+	orderer := &Orderer{node: n, term: term, history: term.State.GetHistory(), catalog: registry}
+	orderer.retries = retries.Detector{Scheduler: term.Scheduler, Maps: term.Maps, QueryGateway: orderer.queryGateway}
+	return orderer
 }
 
 // Write is one attempt of a request that has mutations.

@@ -18,7 +18,7 @@ func (o *ExpireHistoryOperation) Append(buffer []byte) []byte {
 func (o *ExpireHistoryOperation) loadRecords(*tileindex.Update) {}
 
 func (o *ExpireHistoryOperation) apply(c *applyContext) WriteResult {
-	c.history.ExpirePuts(o.Before, o.Time)
+	c.history.ExpirePuts(o.Before, o.Time, c.hasLevel4)
 	c.applied.HasShrunkStore = true
 	// A generation takes results for ResultDuration.
 	if log := &c.totals.results; c.now-log.startedAt >= 2*ResultDuration {

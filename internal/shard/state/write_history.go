@@ -47,7 +47,7 @@ func (c *applyContext) addToHistory(
 	case *PrefixDeleteOperation:
 		deletion := writehistory.Write{Position: position, ModifiedAt: c.reclaimTimes.lastWriteAt}
 		c.keyResults = append(c.keyResults[:0], writehistory.NewKeyResult(applied.Key, protocol.OutcomeOK, false))
-		c.history.Add(writehistory.PrefixLog, &deletion, c.keyResults)
+		c.history.Add(writehistory.PrefixLog, &deletion, c.keyResults, c.hasLevel4)
 	case *InheritHistoryOperation:
 		if after.Phase == PhaseImporting && after.Attempt == applied.Attempt {
 			c.history.Import(applied.Records, position, receivedBy)
@@ -90,7 +90,7 @@ func (c *applyContext) addWriteToHistory(applied *WriteOperation, outcomes []pro
 		log, c.keyResults = writehistory.TombstoneLog, append(c.keyResults, writehistory.NewSlideResult(applied.DeletedBlocks[0]))
 	}
 	if len(c.keyResults) > 0 {
-		c.history.Add(log, &write, c.keyResults)
+		c.history.Add(log, &write, c.keyResults, c.hasLevel4)
 	}
 }
 

@@ -19,7 +19,7 @@ func TestDeleteDoesNotHideASummarizedPut(t *testing.T) {
 		putPosition := shard.getPosition()
 		if isSlideDelete {
 			shard.index++
-			shard.history.Add(TombstoneLog, &Write{Position: shard.getPosition(), ModifiedAt: shard.now}, []KeyResult{NewSlideResult(key)})
+			shard.history.Add(TombstoneLog, &Write{Position: shard.getPosition(), ModifiedAt: shard.now}, []KeyResult{NewSlideResult(key)}, false)
 		} else {
 			shard.addWrite(TombstoneLog, Origin{}, key)
 		}

@@ -24,8 +24,10 @@ type generation struct {
 
 	writeCount, keyCount int
 	firstModifiedAt      int64
-	last                 Write
-	index                generationIndex
+	// hasInvocationID means that a write has an invocation ID or a digest.
+	hasInvocationID bool
+	last            Write
+	index           generationIndex
 
 	isSummarized bool
 	// fingerprints is sorted.
@@ -44,8 +46,8 @@ type generationIndex struct {
 	decodedSize int
 	writes      []Write
 	keys        []indexedKey
-	// numbers maps a key's hash to its last change, and the result of hashAttempt to that attempt. The key hash 0 stands for
-	// any key, in the last write of a connection.
+	// numbers maps a key's hash to its last change, and the result of hashAttempt to that attempt. The results of hashConnection
+	// and hashGatewayProcess map to their last writes.
 	// A number is one more than an index in keys.
 	numbers map[uint64]int32
 }
@@ -71,6 +73,7 @@ func (g *generation) countWrite(write *Write, results []KeyResult) {
 	if g.writeCount == 0 {
 		g.firstModifiedAt = write.ModifiedAt
 	}
+	g.hasInvocationID = g.hasInvocationID || write.InvocationID.IsSet()
 	g.writeCount, g.keyCount, g.last = g.writeCount+1, g.keyCount+len(results), *write
 }
 
@@ -111,7 +114,8 @@ func (g *generation) getIndex() *generationIndex {
 func (x *generationIndex) add(write *Write, results []KeyResult) {
 	// Only a write with a digest, or of level 2, has both.
 	if write.CallHash != 0 && write.InvocationID.IsSet() && len(results) > 0 {
-		x.numbers[hashAttempt(0, uint64(write.ConnectionID))] = int32(len(x.keys) + 1)
+		number := int32(len(x.keys) + 1)
+		x.numbers[hashConnection(write)], x.numbers[hashGatewayProcess(write.InvocationID.GetResponseID())] = number, number
 	}
 	for _, result := range results {
 		added, number := indexedKey{KeyResult: result, writeIndex: int32(len(x.writes))}, int32(len(x.keys)+1)

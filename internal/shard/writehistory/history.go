@@ -33,6 +33,8 @@ const (
 	maxGenerationCount = 128
 	// RetryWindow is the time after its first attempt within which a retry is recognized.
 	RetryWindow = time.Hour
+	// From feature level 4, a log keeps older fingerprints too while it has at most keptIDCount: an hour at the peak load.
+	keptIDCount = 1 << 17
 	// If a log covers less than minRetryWindow, an unrecognized retry may be a copy.
 	minRetryWindow = 15 * time.Minute
 
@@ -108,14 +110,14 @@ func (h *History) FindShard(position Position) clustermap.ShardID {
 }
 
 // Add appends a write to log. NoteReceipt precedes it.
-func (h *History) Add(log Log, write *Write, results []KeyResult) {
+func (h *History) Add(log Log, write *Write, results []KeyResult, hasLevel4 bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if count := len(h.logs[log]); count == 0 {
 		h.logs[log] = []*generation{{id: generationID{log: log}}}
 	} else if last := h.logs[log][count-1]; last.isFull(write.ModifiedAt, h.limits) {
 		h.logs[log] = append(h.logs[log], &generation{id: generationID{log, last.id.number + 1}})
-		h.trimLog(log, write.ModifiedAt)
+		h.trimLog(log, write.ModifiedAt, hasLevel4)
 	}
 	current := h.logs[log][len(h.logs[log])-1]
 	current.add(write, results)
@@ -123,7 +125,7 @@ func (h *History) Add(log Log, write *Write, results []KeyResult) {
 }
 
 // trimLog summarizes and removes old generations. now is in Unix milliseconds. It requires the mutex.
-func (h *History) trimLog(log Log, now int64) {
+func (h *History) trimLog(log Log, now int64, hasLevel4 bool) {
 	generations := h.logs[log]
 	for _, old := range generations[:max(len(generations)-detailedGenerationCount, 0)] {
 		if !old.isSummarized {
@@ -133,7 +135,7 @@ func (h *History) trimLog(log Log, now int64) {
 		}
 	}
 	for oldest := generations[0]; oldest.isSummarized; oldest = generations[0] {
-		if len(generations) <= maxGenerationCount && !oldest.isBeyondRetryWindow(now) {
+		if len(generations) <= maxGenerationCount && !mayForgetOldest(generations, now, hasLevel4) {
 			break
 		}
 		if len(oldest.fingerprints) > 0 {

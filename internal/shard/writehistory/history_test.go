@@ -19,11 +19,12 @@ import (
 
 // testShard is a stored History, and a model of the last change of each key.
 type testShard struct {
-	t       *testing.T
-	history *History
-	store   kv.Store
-	depth   uint64
-	index   uint64
+	t         *testing.T
+	history   *History
+	store     kv.Store
+	depth     uint64
+	index     uint64
+	hasLevel4 bool
 	// now is in Unix milliseconds.
 	now         int64
 	entries     map[tile.RoutingKey]Entry
@@ -66,7 +67,7 @@ func (s *testShard) addWrite(log Log, origin Origin, keys ...tile.RoutingKey) {
 		results = append(results, NewKeyResult(key, protocol.OutcomeOK, false))
 		s.entries[key], s.lastChanges[key] = Entry{Exists: log == PutLog, ModifiedAt: s.now}, s.getPosition()
 	}
-	s.history.Add(log, &Write{Origin: origin, Position: s.getPosition(), ModifiedAt: s.now}, results)
+	s.history.Add(log, &Write{Origin: origin, Position: s.getPosition(), ModifiedAt: s.now}, results, s.hasLevel4)
 	s.storeHistory(s.history)
 }
 

@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -111,4 +112,93 @@ func TestFirstAttemptWithARepeatedIDIsANewCall(t *testing.T) {
 			})
 		})
 	}
+}
+
+// newUnknownAttempt is newUnmarkedAttempt for an unknown client, whose gateway has given its response the number.
+func (r *trial) newUnknownAttempt(number uint32) context.Context {
+	ctx := r.newUnmarkedAttempt()
+	timing := &router.GetWriteOptions(ctx).Caller.(*remoteCaller).timing
+	timing.Digest.HasUnknownClient, timing.Digest.Response.Number, timing.ConnectionID = true, number, uint64(number)
+	return ctx
+}
+
+func TestCrashOfAGatewayLeavesOnlyItsLastResponsesToUnknownClientsInDoubt(t *testing.T) {
+	runHistoryTrial(t, clustermap.Settings{}, func(r *trial, gateway *client.Client) {
+		early, last := r.newTile("slide/0", 100), r.newTile("slide/1", 100)
+		r.Require(getError(gateway.Put(r.newUnknownAttempt(1), simcluster.Bucket, early)))
+		r.Sleep(3 * time.Second)
+		r.Require(getError(gateway.Put(r.newUnknownAttempt(2), simcluster.Bucket, last)))
+		r.Require(r.observer.deleteTiles(background, early.Key, last.Key))
+		r.Sleep(3 * time.Second)
+		const restartedNumber = 1 << 30
+		r.Require(getError(gateway.Put(r.newUnknownAttempt(restartedNumber), simcluster.Bucket, early)))
+		r.requireErrorIs("a possible retry", getError(gateway.Put(r.newUnknownAttempt(restartedNumber+1), simcluster.Bucket, last)), client.ErrUnknownOutcome)
+	})
+}
+
+// bucketChange is a call, a later one that it must not undo, and a function that reports whether it has done so.
+type bucketChange struct {
+	apply, replace func(context.Context) error
+	isInEffect     func() bool
+}
+
+func (r *trial) listBucketChanges(gateway *client.Client) map[string]bucketChange {
+	const name = "changed"
+	createBucket := func(ctx context.Context) error { return gateway.CreateBucket(ctx, name) }
+	deleteBucket := func(ctx context.Context) error { return gateway.DeleteBucket(ctx, name) }
+	setRules := func(rules ...client.LifecycleRule) func(context.Context) error {
+		return func(ctx context.Context) error { return gateway.SetBucketLifecycle(ctx, simcluster.Bucket, rules) }
+	}
+	exists := func() bool { return getError(gateway.GetBucket(background, name)) == nil }
+	return map[string]bucketChange{
+		"creation": {createBucket, deleteBucket, exists},
+		"deletion": {
+			func(ctx context.Context) error {
+				_ = createBucket(background) // Only the first attempt needs it.
+				return deleteBucket(ctx)
+			},
+			createBucket, func() bool { return !exists() },
+		},
+		"lifecycle": {setRules(client.LifecycleRule{Prefix: "old/", Age: 24 * time.Hour}), setRules(), func() bool {
+			bucket, err := gateway.GetBucket(background, simcluster.Bucket)
+			r.Require(err)
+			return len(bucket.Lifecycle) > 0
+		}},
+	}
+}
+
+func TestUnmarkedRetryOfABucketChangeUndoesNothing(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"creation", "deletion", "lifecycle"} {
+		for _, hasFailover := range []bool{false, true} {
+			runHistoryTrial(t, clustermap.Settings{}, func(r *trial, gateway *client.Client) {
+				change := r.listBucketChanges(gateway)[name]
+				r.Require(errors.Join(change.apply(r.newUnmarkedAttempt()), change.replace(background)))
+				if hasFailover {
+					r.findControlLeader().Kill()
+					r.Sleep(3 * time.Second)
+				}
+				for range 2 {
+					r.requireErrorIs("a possible retry of the "+name, change.apply(r.newUnmarkedAttempt()), client.ErrUnknownOutcome)
+				}
+				if change.isInEffect() {
+					r.Fatalf("a retry of the %s has undone a later change", name)
+				}
+				if r.Require(change.apply(r.newUnmarkedAttempt())); !change.isInEffect() {
+					r.Fatalf("the last attempt of a second %s had no effect", name)
+				}
+			})
+		}
+	}
+}
+
+func TestRetryOfABucketChangeIsRefusedAfterItsIDHasLeftTheStoredList(t *testing.T) {
+	runHistoryTrial(t, clustermap.Settings{}, func(r *trial, gateway *client.Client) {
+		change := r.listBucketChanges(gateway)["lifecycle"]
+		r.Require(change.apply(r.newSDKAttempt("call", 1)))
+		for range protocol.RememberedChangeCount {
+			r.Require(change.replace(background))
+		}
+		r.requireErrorIs("the retry", change.apply(r.newSDKAttempt("call", 2)), client.ErrUnknownOutcome)
+	})
 }

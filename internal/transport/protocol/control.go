@@ -84,6 +84,8 @@ type BucketRequest struct {
 	ExpectedVersion uint64 `json:"fence,omitempty"`
 	// SignatureHash, unless it is 0, is equal for the copies of one S3 request.
 	SignatureHash uint32 `json:"signature_hash,omitempty"`
+	// Call describes an S3 request that has a RequestDigest. ID is then its logged ID, in the step that completes the change.
+	Call Call `json:"call,omitzero"`
 	// StartsUndelete means that the sender of BucketSetSettings follows it with BucketStartUndelete.
 	StartsUndelete bool `json:"starts_undelete,omitempty"`
 	// OmitsOtherBuckets allows a response whose map has no bucket but this one.
@@ -92,7 +94,7 @@ type BucketRequest struct {
 
 // MapResponse is the result of a method of the cluster map.
 type MapResponse struct {
-	// Status is StatusOK, StatusUnavailable, StatusInterrupted, StatusInvalid or StatusDenied.
+	// Status is StatusOK, StatusUnavailable, StatusInterrupted, StatusPossibleCopy, StatusInvalid or StatusDenied.
 	Status  Status `json:"status"`
 	Message string `json:"message,omitempty"`
 	// Outcome is OutcomeConditionFailed if a created bucket exists or ClosedVersion differs, and

@@ -10,7 +10,8 @@ import (
 )
 
 // MaxUnmarkedRetryDelay is how long after a write an equal request without an attempt number may be its retry.
-const MaxUnmarkedRetryDelay = 5 * time.Minute
+// rclone waits 5 minutes for a response, and a busy shard has the details of its writes for 20.
+const MaxUnmarkedRetryDelay = 20 * time.Minute
 
 // RequestDigest replaces the InvocationID of a client that retries, but has no ID that is unique to a call. Two calls
 // can have one digest, so a match can stop a write, but never answers it. The zero value describes nothing.
@@ -19,7 +20,31 @@ type RequestDigest struct {
 	Hash uint64
 	// MaxAttemptCount is the number of attempts after which the client gives up, or 0 if it sets Call.IsRetry.
 	MaxAttemptCount int
-	Response        ResponseID
+	// HasUnknownClient means that MaxAttemptCount is an assumption, and that the client may make no retry at all.
+	HasUnknownClient bool
+	// IsFromCommand means that the connection is that of a program, and ends with it. Its attempts can be set above MaxAttemptCount.
+	IsFromCommand bool
+	Response      ResponseID
+}
+
+// UnknownResponseAge is the ResponseState.SettledAge of a response of a process that has crashed.
+const UnknownResponseAge time.Duration = -1
+
+// ResponseState is the result of rpc.MethodQueryResponse.
+type ResponseState struct {
+	// SettledAge is for how long the caller is known not to have waited for the response. It is 0 if the caller may still retry.
+	SettledAge time.Duration
+	// ClosedAge is the time since the connection has ended after the response. It is 0 if it is open, or has lost the response.
+	ClosedAge time.Duration
+}
+
+// Encode returns the body of the RPC's response.
+func (s ResponseState) Encode() []byte { return appendDurations(nil, s.SettledAge, s.ClosedAge) }
+
+// DecodeResponseState leaves a missing field 0.
+func DecodeResponseState(body []byte) (state ResponseState) {
+	readDurations(wire.NewReader(body), &state.SettledAge, &state.ClosedAge)
+	return state
 }
 
 // ResponseID identifies a gateway's response to one request.
@@ -55,8 +80,9 @@ func (d RequestDigest) append(buffer []byte) []byte {
 	return wire.AppendUvarint(append(buffer, id[:]...), d.MaxAttemptCount)
 }
 
-func readRequestDigest(reader *wire.Reader) RequestDigest {
+// read leaves the fields that WriteTrailer encodes as flags.
+func (d *RequestDigest) read(reader *wire.Reader) {
 	var id InvocationID
 	copy(id[:], reader.Raw(len(id)))
-	return RequestDigest{Hash: id.GetShortID(), MaxAttemptCount: int(reader.Uvarint()), Response: id.GetResponseID()}
+	d.Hash, d.MaxAttemptCount, d.Response = id.GetShortID(), int(reader.Uvarint()), id.GetResponseID()
 }

@@ -104,10 +104,11 @@ func (s *Signature) IsOld() bool { return s.Age > MaxFreshSignatureAge }
 func (t *WriteTrailer) MayBeAbandoned() bool { return t.Timing.IsLate || t.Signature.IsOld() }
 
 // listFlags returns the fields that are encoded as bits, from the lowest.
-func (t *WriteTrailer) listFlags(hasInvocationID, hasDigest *bool) [11]*bool {
+func (t *WriteTrailer) listFlags(hasInvocationID, hasDigest *bool) [13]*bool {
 	return [...]*bool{
 		hasInvocationID, &t.Call.IsRetry, &t.Call.HasTicket, &t.Timing.IsLate, &t.Timing.PrecedesTerm,
 		&t.Signature.MayHaveWaited, &t.Signature.IsUnique, &t.Call.NeedsLogEntry, &t.MayWait, hasDigest, &t.Call.ReadsSource,
+		&t.Call.Digest.HasUnknownClient, &t.Call.Digest.IsFromCommand,
 	}
 }
 
@@ -156,7 +157,7 @@ func (r *WriteRequest) readTrailer(reader *wire.Reader) {
 	r.Call.ConnectionID, r.Signature.SignedAt = reader.Uvarint(), int64(reader.Uvarint())
 	r.TicketFence, r.ModificationLimit = ReadFence(reader), int64(reader.Uvarint())
 	if hasDigest {
-		r.Call.Digest = readRequestDigest(reader)
+		r.Call.Digest.read(reader)
 	}
 }
 

@@ -165,7 +165,7 @@ const (
 
 // Package s3: 310 to 319.
 const (
-	// MethodQueryResponse takes a protocol.ResponseID's Number. Its response is the result of s3.Server.GetSettledAge in nanoseconds.
+	// MethodQueryResponse takes a protocol.ResponseID's Number. Its response is a protocol.ResponseState.
 	MethodQueryResponse = Method(310)
 )
 

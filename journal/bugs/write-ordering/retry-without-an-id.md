@@ -54,3 +54,37 @@ That rule would also suit an immediate copy with a header signature, but would a
   One such put of rclone took 48 s after an orderly restart, so a stopping gateway now saves its log.
 - **Not covered.** The list in [Write ordering](../../../docs/write-ordering.md#retries-without-a-unique-id).
 - **Tests.** `TestUnmarkedRetryUndoesNothingAndASecondCallSucceeds`, `checkUnmarkedCalls`, and `test/clients/check_retries.py`.
+
+## Unknown clients, buckets and extra attempts
+
+The fixer of writes, a model, took these from the list of limits. A tester, a model, found the last three rows at c9ba4a74, with the real clients.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| The retry of `curl --retry`, or a proxy's immediate copy, undid a later write. | Every S3 write without an ID or a ticket has a digest. A response of an unknown client is in doubt only with evidence of a loss. | `curl` in `check_retries.py` |
+| The retry of `aws s3 rb` deleted a later bucket. That of a lifecycle rule replaced a later one. | The control leader keeps digests too, and shares package `retries` with the shards. A new leader has the last 256 from the stored request IDs. | `TestUnmarkedRetryOfABucketChangeUndoesNothing` |
+| `AWS_MAX_ATTEMPTS=5` undid a later write with its fourth attempt. | If the gateway has seen the caller wait, attempts on one connection are refused up to 30. A repeated command has a new connection. | `raised-aws` in `check_retries.py` |
+| `haproxy-affinity.cfg` hid a lost response: 8 of 9 retries undid a delete. | Writes without an ID have a backend with `http-reuse never`: 0 of 6 for the CLI and s5cmd, and 1 or 2 of 3 for an unknown client. | `check_writes_without_an_id` |
+| rclone retried after its timeout of exactly 5 minutes, which was the window. | The window is 20 minutes, a series of refusals outlasts it, and a gateway remembers the connections that it has closed as idle. | `TestSeriesOfRefusalsOutlastsTheRetryDelay`; the tester's script |
+| Two equal CLI calls lost their responses, and shared two refusals. | The attempts of the callers that were waiting at the change add up. | `TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft` |
+| rclone's copy got its first result, found the later content, deleted it as corrupted, and copied again. | Its copies and completions have a digest without the upload ID. | `rclone-copy` and `rclone-multipart` in `check_retries.py` |
+
+What failed on the way:
+
+- **Any reset as evidence, for unknown clients.** HAProxy resets the connections that it no longer needs. With one connection for each call, 16 of 48 ordinary puts and deletes got 500 behind the new backend.
+  Behind a default HTTP configuration, 18 of 48 did with 2 s of doubt, and 9 with none. A reset now counts only after the key's change, and not behind an HTTP proxy, which the lower case of `host` shows too. 0 of 48 then failed on each of five routes.
+- **500 for rclone's copies.** It had not given up after ten minutes, so a second call would have taken longer. It does not retry 508.
+- **Adding up all responses in doubt,** by reasoning: the last call of each CLI process is in doubt, so the third repetition of a command would fail.
+
+**Cost.** An unknown client's write takes 16 more bytes in the history, and its failed conditions ask the leader. At 3,000 puts a second on five nodes of a busy machine, two alternating runs took 26.7 and 30.1 s of CPU before, and 30.9 and 26.3 s after.
+Eight threads that raced on four keys without retries had no error in 3,432 requests with reused connections, nor in 1,834 without. The refusals after a fault are in [Write ordering](../../../docs/write-ordering.md#retries-without-a-unique-id).
+
+## What remains
+
+Each proof has two runs in which all nodes get the same bytes at the same times. In X the request is a retry, and must not be applied. In Y it is a new call of a caller that has had its response.
+
+- **More attempts.** Let a server apply the Nth equal request after a response in doubt, for any N. Y needs some such N, or a call could never be repeated. In X the client has N + 1 attempts and opens a connection for each,
+  as it does when its gateway has died; in Y it has one attempt, and is run N times. Nothing in a request of these clients numbers it. So only the choice of N is left, and each further refusal fails one more ordinary command.
+- **A proxy that loses the response.** It acknowledges the response and then reuses or closes the connection, in X as in Y. The gateway would have to doubt every response. That was measured above: 823 of 1,544 deletes got 500 for only the last response of each connection.
+- **Other callers use up the refusals of an unknown client.** In X, ten requests are new calls and the eleventh is the retry. In Y, ten are the retries and the eleventh is a new call. Starting a new count after each applied call, as for known clients, is safe,
+  but by that rule ten of eleven equal calls of a client without retries fail for 20 minutes after one timeout.

@@ -1,0 +1,218 @@
+// Package retries tells the retry of an applied request from a second call, for clients that send no unique ID.
+//
+// Both have the same protocol.RequestDigest. If they need different answers, the request counts as a retry until there is
+// evidence of a second call:
+//
+//   - The gateway of the applied request knows that its caller has stopped waiting for the response.
+//   - All attempts that the caller had left have been refused. A second call has one more, so it succeeds with its last.
+//
+// See journal/bugs/write-ordering/retry-without-an-id.md.
+package retries
+
+import (
+	"sync"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
+)
+
+// maxRaisedAttemptCount is the most attempts of a command that is set to more than its default.
+const maxRaisedAttemptCount = 30
+
+// Detector is the state of one term of a leader. It is safe for concurrent use.
+type Detector struct {
+	Scheduler sched.Scheduler
+	Maps      clustermap.Source
+	// QueryGateway calls rpc.MethodQueryResponse.
+	QueryGateway func(address string, request []byte) ([]byte, error)
+
+	refusals recentMap[refusalKey, refusalRecord]
+	// delivered saves queries.
+	delivered recentMap[protocol.ResponseID, bool]
+}
+
+// AppliedRequest is an earlier request with the same digest.
+type AppliedRequest struct {
+	Response protocol.ResponseID
+	// Age is the time since its change. ReplacedAge is at least the time since the first later change of its subject.
+	Age, ReplacedAge time.Duration
+	// HasIndirectConfirmation means that the response counts as delivered if its gateway cannot tell.
+	HasIndirectConfirmation bool
+}
+
+// refusalKey is one subject of an applied request.
+type refusalKey struct {
+	response protocol.ResponseID
+	subject  string
+}
+
+// refusalRecord describes a series of refusals. refusedAt and connectionID are those of the last.
+type refusalRecord struct {
+	count        int
+	refusedAt    time.Duration
+	connectionID uint64
+}
+
+// Search examines one request: AddSubject for each of its keys or buckets, then Finish.
+type Search struct {
+	detector  *Detector
+	call      *protocol.Call
+	startedAt time.Duration
+	// responses has the results of queryResponse.
+	responses       map[protocol.ResponseID]responseTimes
+	counted         []refusalKey
+	isPossibleRetry bool
+}
+
+// NewSearch starts the Search for call. The ages of its applied requests are those at the time of this call.
+func (d *Detector) NewSearch(call *protocol.Call) *Search {
+	return &Search{detector: d, call: call, startedAt: d.Scheduler.Now(), responses: map[protocol.ResponseID]responseTimes{}}
+}
+
+// AddSubject takes the applied requests of subject, newest first. isRepeatable means that applying the request again undoes nothing.
+func (s *Search) AddSubject(subject string, applied []AppliedRequest, isRepeatable bool) {
+	switch {
+	case len(applied) == 0:
+	case s.call.IsRetry:
+		s.isPossibleRetry = s.isPossibleRetry || !isRepeatable
+		// Such a client continues with unnumbered attempts, and the query makes the gateway keep the response for them.
+		if !isRepeatable && s.call.Digest.MaxAttemptCount > 0 {
+			s.isSettled(applied[0])
+		}
+	case s.call.Digest.HasUnknownClient:
+		// Such a client may never retry, so each response in doubt causes only one series of refusals.
+		for index, request := range applied {
+			if key := (refusalKey{request.Response, subject}); !isRepeatable && s.mayRetry(applied[index:index+1], key) {
+				s.counted, s.isPossibleRetry = append(s.counted, key), true
+			}
+		}
+	default:
+		// Each applied call starts a new count, since it may have used up the attempts that an earlier one had left.
+		key := refusalKey{applied[0].Response, subject}
+		s.counted = append(s.counted, key)
+		s.isPossibleRetry = s.isPossibleRetry || !isRepeatable && s.mayRetry(applied, key)
+	}
+}
+
+// Finish reports whether the request must be refused as a possible retry, and counts that refusal.
+func (s *Search) Finish() bool {
+	if s.isPossibleRetry {
+		for _, key := range s.counted {
+			s.detector.refusals.update(key, s.startedAt, func(record refusalRecord) refusalRecord {
+				return refusalRecord{record.count + 1, s.startedAt, s.call.ConnectionID}
+			})
+		}
+	}
+	return s.isPossibleRetry
+}
+
+// mayRetry reports whether the request may be the retry of one of applied, whose refusals are counted under key.
+func (s *Search) mayRetry(applied []AppliedRequest, key refusalKey) bool {
+	digest, refusals := s.call.Digest, s.detector.refusals.get(key)
+	isRefusalRecent := refusals.count > 0 && s.startedAt-refusals.refusedAt <= protocol.MaxUnmarkedRetryDelay
+	// After a refusal, the caller's further attempts are late for that reason.
+	if isRefusalRecent && refusals.count < digest.MaxAttemptCount-1 {
+		return true
+	}
+	var hasUnsettled, hasObservedWait bool
+	waitingCount := 0
+	for _, request := range applied {
+		if request.Age > protocol.MaxUnmarkedRetryDelay && !isRefusalRecent || s.isSettled(request) {
+			continue
+		}
+		hasUnsettled = true
+		// Commands that have ended before the change count as one caller, or their repetitions would add up.
+		if times := s.getTimes(request.Response); times.closedAt >= s.startedAt-request.ReplacedAge {
+			waitingCount++
+			hasObservedWait = hasObservedWait || times.settledAt != unknownTime
+		}
+	}
+	maxAttemptCount := digest.MaxAttemptCount
+	// A caller with more attempts than its default keeps its connection, and a command that is repeated does not.
+	if digest.IsFromCommand && hasObservedWait && refusals.connectionID == s.call.ConnectionID {
+		maxAttemptCount = max(maxAttemptCount, maxRaisedAttemptCount)
+	}
+	return hasUnsettled && (maxAttemptCount == 0 || refusals.count < max(waitingCount, 1)*(maxAttemptCount-1))
+}
+
+// isSettled reports whether the caller of applied had stopped waiting when its subject changed.
+func (s *Search) isSettled(applied AppliedRequest) bool {
+	if s.detector.delivered.get(applied.Response) {
+		return true
+	}
+	settledAt := s.getTimes(applied.Response).settledAt
+	if settledAt == unknownTime && applied.HasIndirectConfirmation || settledAt < s.startedAt-applied.Age {
+		s.detector.delivered.update(applied.Response, s.startedAt, func(bool) bool { return true })
+		return true
+	}
+	return settledAt < s.startedAt-applied.ReplacedAge
+}
+
+func (s *Search) getTimes(response protocol.ResponseID) responseTimes {
+	times, isQueried := s.responses[response]
+	if !isQueried {
+		times = s.detector.queryResponse(response)
+		s.responses[response] = times
+	}
+	return times
+}
+
+// responseTimes is a protocol.ResponseState in local times. An age of 0 is sched.Forever.
+type responseTimes struct {
+	settledAt, closedAt time.Duration
+}
+
+// unknownTime is the time of a response whose gateway does not answer, or has crashed.
+const unknownTime = sched.Forever - 1
+
+func (d *Detector) queryResponse(response protocol.ResponseID) responseTimes {
+	gateway := d.Maps.GetMap().GetNode(clustermap.NodeID(response.Node))
+	if gateway == nil {
+		return responseTimes{unknownTime, unknownTime}
+	}
+	body, err := d.QueryGateway(gateway.Address, wire.AppendUvarint(nil, response.Number))
+	state := protocol.DecodeResponseState(body)
+	if err != nil || state.SettledAge == protocol.UnknownResponseAge {
+		return responseTimes{unknownTime, unknownTime}
+	}
+	convertAge := func(age time.Duration) time.Duration {
+		if age == 0 {
+			return sched.Forever
+		}
+		return d.Scheduler.Now() - age
+	}
+	return responseTimes{convertAge(state.SettledAge), convertAge(state.ClosedAge)}
+}
+
+// recentMap remembers a value for at least protocol.MaxUnmarkedRetryDelay after its last update.
+type recentMap[Key comparable, Value any] struct {
+	mutex             sync.Mutex
+	current, previous map[Key]Value
+	rotatedAt         time.Duration
+}
+
+func (m *recentMap[Key, Value]) get(key Key) Value {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.getLocked(key)
+}
+
+func (m *recentMap[Key, Value]) getLocked(key Key) Value {
+	if value, isFound := m.current[key]; isFound {
+		return value
+	}
+	return m.previous[key]
+}
+
+func (m *recentMap[Key, Value]) update(key Key, now time.Duration, change func(Value) Value) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	value := change(m.getLocked(key))
+	if m.current == nil || now-m.rotatedAt > protocol.MaxUnmarkedRetryDelay {
+		m.current, m.previous, m.rotatedAt = map[Key]Value{}, m.current, now
+	}
+	m.current[key] = value
+}

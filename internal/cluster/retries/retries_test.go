@@ -1,0 +1,114 @@
+package retries
+
+import (
+	"cmp"
+	"context"
+	"testing"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
+)
+
+type fixedMaps struct{ current *clustermap.Map }
+
+func (m fixedMaps) GetMap() *clustermap.Map { return m.current }
+
+func (m fixedMaps) RefreshMap(context.Context) (*clustermap.Map, error) { return m.current, nil }
+
+var (
+	deliveredState = protocol.ResponseState{SettledAge: time.Hour, ClosedAge: time.Hour}
+	lostState      = protocol.ResponseState{}
+	// The AWS CLI counts as waiting for minutes after its connection has closed.
+	closedState  = protocol.ResponseState{ClosedAge: 30 * time.Second}
+	crashedState = protocol.ResponseState{SettledAge: protocol.UnknownResponseAge}
+
+	commandDigest = protocol.RequestDigest{MaxAttemptCount: 3, IsFromCommand: true}
+	unknownDigest = protocol.RequestDigest{MaxAttemptCount: 11, HasUnknownClient: true}
+)
+
+// newDetector returns one whose gateway gives the responses with the numbers 0, 1, ... those states.
+func newDetector(states ...protocol.ResponseState) *Detector {
+	return &Detector{
+		Scheduler: sched.Real{}, Maps: fixedMaps{&clustermap.Map{Nodes: []clustermap.Node{{ID: 1}}}},
+		QueryGateway: func(_ string, request []byte) ([]byte, error) {
+			return states[wire.NewReader(request).Uvarint()].Encode(), nil
+		},
+	}
+}
+
+func newApplied(number uint32) AppliedRequest {
+	return AppliedRequest{Response: protocol.ResponseID{Node: 1, Number: number}, Age: time.Minute, ReplacedAge: time.Second}
+}
+
+// countRefusals repeats a request until it is accepted. Unless connectionID is set, each attempt has its own connection.
+func countRefusals(detector *Detector, digest protocol.RequestDigest, connectionID uint64, applied ...AppliedRequest) (count int) {
+	for ; count < 1000; count++ {
+		search := detector.NewSearch(&protocol.Call{Digest: digest, ConnectionID: cmp.Or(connectionID, uint64(count+1000))})
+		if search.AddSubject("key", applied, false); !search.Finish() {
+			break
+		}
+	}
+	return count
+}
+
+func TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft(t *testing.T) {
+	for name, test := range map[string]struct {
+		states []protocol.ResponseState
+		// The counts are those of a command, a command that keeps its connection, and an unknown client.
+		expected [3]int
+	}{
+		"delivered":                {[]protocol.ResponseState{deliveredState}, [3]int{0, 0, 0}},
+		"settled before a change":  {[]protocol.ResponseState{{SettledAge: 30 * time.Second, ClosedAge: 30 * time.Second}}, [3]int{0, 0, 0}},
+		"closed before a change":   {[]protocol.ResponseState{closedState, closedState, closedState}, [3]int{2, 2, 10}},
+		"crashed":                  {[]protocol.ResponseState{crashedState}, [3]int{2, 2, 10}},
+		"lost":                     {[]protocol.ResponseState{lostState}, [3]int{2, 29, 10}},
+		"lost before a later call": {[]protocol.ResponseState{deliveredState, lostState}, [3]int{2, 29, 10}},
+		"two lost":                 {[]protocol.ResponseState{lostState, lostState}, [3]int{4, 58, 10}},
+	} {
+		var applied []AppliedRequest
+		for number := range test.states {
+			applied = append(applied, newApplied(uint32(number)))
+		}
+		counts := [3]int{
+			countRefusals(newDetector(test.states...), commandDigest, 0, applied...),
+			countRefusals(newDetector(test.states...), commandDigest, 1, applied...),
+			countRefusals(newDetector(test.states...), unknownDigest, 1, applied...),
+		}
+		if counts != test.expected {
+			t.Errorf("%s: the refusal counts are %v, expected %v", name, counts, test.expected)
+		}
+	}
+}
+
+func TestRepeatedCommandSucceedsAfterItsRetriesWereRefused(t *testing.T) {
+	detector := newDetector(lostState)
+	for connectionID, expected := range []bool{true, true, false} {
+		search := detector.NewSearch(&protocol.Call{Digest: commandDigest, ConnectionID: uint64(connectionID / 2)})
+		if search.AddSubject("key", []AppliedRequest{newApplied(0)}, false); search.Finish() != expected {
+			t.Fatalf("request %d: Finish did not return %v", connectionID, expected)
+		}
+	}
+}
+
+func TestSeriesOfRefusalsOutlastsTheRetryDelay(t *testing.T) {
+	detector, applied := newDetector(lostState), newApplied(0)
+	applied.Age = protocol.MaxUnmarkedRetryDelay
+	search := detector.NewSearch(&protocol.Call{Digest: unknownDigest})
+	search.AddSubject("key", []AppliedRequest{applied}, false)
+	search.Finish()
+	applied.Age += time.Minute
+	if count := countRefusals(detector, unknownDigest, 0, applied); count != 9 {
+		t.Errorf("%d further refusals, expected 9", count)
+	}
+}
+
+func TestLostResponseOfAnUnknownClientCausesOneSeriesOfRefusals(t *testing.T) {
+	detector := newDetector(lostState, deliveredState)
+	countRefusals(detector, unknownDigest, 0, newApplied(0))
+	if count := countRefusals(detector, unknownDigest, 0, newApplied(1), newApplied(0)); count != 0 {
+		t.Errorf("the call after an applied one has %d refusals, expected 0", count)
+	}
+}
