@@ -19,7 +19,7 @@ func (s *Service) addFeedHandlers() {
 	handleFeed(s, rpc.MethodFlushChanges, getPublisher, (*feed.Publisher).Flush)
 	handleFeed(s, rpc.MethodDescribeSlides, getSlides, feed.Slides.Describe)
 	handleFeed(s, rpc.MethodDescribeSlidePart, getSlides, feed.Slides.DescribePart)
-	handleFeed(s, rpc.MethodCompleteSlidePart, getSlides, feed.Slides.CompletePart)
+	handleFeed(s, rpc.MethodCompleteSlidePart, getPublisher, (*feed.Publisher).CompletePart)
 }
 
 // handleFeed is handle for a method of the change feed. It authorizes the requests that clients may send.

@@ -16,7 +16,7 @@ const maxMarkerVisitCount = 1 << 20
 
 // findSlideMarkers sets the slideMarkers of steps. shardKeys is the shard's range.
 func (p *restorePlan) findSlideMarkers(index tileindex.Index, shardKeys tile.Range) error {
-	isVisited := map[tile.RoutingKey]bool{}
+	isVisited, isListed := map[tile.RoutingKey]bool{}, map[string]bool{}
 	err := index.ReadSlides(shardKeys, func(slides *tileindex.SlideReader) {
 		var parent *tileindex.Slide
 		for position := range p.steps {
@@ -24,6 +24,12 @@ func (p *restorePlan) findSlideMarkers(index tileindex.Index, shardKeys tile.Ran
 			locality := step.live.Key.GetLocality()
 			if parent == nil || parent.Locality != locality {
 				parent, _ = slides.GetSlide(locality)
+			}
+			_, key := step.live.Key.Split()
+			for _, image := range tile.ListOuterImages(key) {
+				if step.getAction() != "" && !isListed[image] && p.selection.ContainsPrefix(image) {
+					step.slideMarkers, isListed[image] = append(step.slideMarkers, image+tile.CompletionMarker), true
+				}
 			}
 			for _, slide := range slides.ListUnvisitedSlides(parent, step.live.Key, isVisited) {
 				_, directory := slide.Locality.Split()

@@ -164,7 +164,7 @@ def test_changed_descriptor_makes_its_slide_incomplete(client: Client, prefix: s
         list(tiles)
     time.sleep(1.5)  # The next put is then dated after the marker by any node.
     client.put("study/a.dzi", b"2")
-    with pytest.raises(IncompleteSlideError, match="was put after"):
+    with pytest.raises(IncompleteSlideError, match=r"was put after|its last change is not"):
         list(client.scan(prefix, require_complete=True))
 
 
@@ -184,5 +184,16 @@ def test_zarr_image_without_one_of_its_levels_is_incomplete(client: Client) -> N
     client.upload(tiles, complete="a.zarr")
     assert len(list(client.scan("a.zarr/", require_complete=True))) == len(tiles)
     client.delete_batch(client.list_keys("a.zarr/s1/"))
-    with pytest.raises(IncompleteSlideError, match="level 's1'"):
+    with pytest.raises(IncompleteSlideError, match=r"level 's1'|its last change is not"):
         list(client.scan("a.zarr/", require_complete=True))
+
+
+def test_label_image_without_one_of_its_levels_is_incomplete(client: Client) -> None:
+    documents = {"": {}, "labels/": {"labels": ["a"]}, "labels/a/": {"multiscales": [{"datasets": [{"path": "s0"}]}]}}
+    tiles = {f"a.zarr/{name}.zattrs": json.dumps(document).encode() for name, document in documents.items()}
+    client.upload(tiles | {"a.zarr/labels/a/s0/0": b"0"}, complete="a.zarr")
+    assert len(list(client.scan("a.zarr/", require_complete=True))) == len(tiles) + 1
+    for directory, level in [("a.zarr/labels/a/s0/", "s0"), ("a.zarr/labels/a/", "a")]:
+        client.delete_batch(client.list_keys(directory))
+        with pytest.raises(IncompleteSlideError, match=f"level '{level}'"):
+            list(client.scan("a.zarr/", require_complete=True))

@@ -9,6 +9,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -38,20 +39,20 @@ def create_pyramid(directory: Path) -> str:
 
 
 def create_ome_zarr(directory: Path) -> str:
-    """Return the digest that the example must print."""
+    """Write a plain image and one in the layout of bioformats2raw. Return the digest that the example must print."""
     pixels = np.random.default_rng(1).integers(1, 256, (3, 1536, 2048), dtype=np.uint8)
     axes = [{"name": "c", "type": "channel"}, {"name": "y", "type": "space"}, {"name": "x", "type": "space"}]
-    datasets = [
-        {"path": f"s{level}", "coordinateTransformations": [{"type": "scale", "scale": [1, 2**level, 2**level]}]}
-        for level in range(3)
-    ]
-    attributes = {"ome": {"version": "0.5", "multiscales": [{"axes": axes, "datasets": datasets}]}}
     zarr.create_group(directory / "a-without-image.zarr").create_array("table", data=np.ones(3))
-    root = zarr.create_group(directory / "b.zarr", attributes={"ome": {"bioformats2raw.layout": 3}})
-    group = root.create_group("0", attributes=attributes)
-    for level in range(3):
-        data = pixels[:, :: 2**level, :: 2**level]
-        group.create_array(f"s{level}", data=data, chunks=(1, 96, 96), dimension_names=["c", "y", "x"])
+    series = zarr.create_group(directory / "b.zarr", attributes={"ome": {"bioformats2raw.layout": 3}})
+    for name_prefix, group in [("s", series.create_group("0")), ("", zarr.create_group(directory / "c.zarr"))]:
+        datasets = []
+        for level in range(3):
+            name, step = f"{name_prefix}{level}", 2**level
+            datasets.append({"path": name, "coordinateTransformations": [{"type": "scale", "scale": [1, step, step]}]})
+            data = pixels[:, ::step, ::step]
+            group.create_array(name, data=data, chunks=(1, 96, 96), dimension_names=["c", "y", "x"])
+        image: Any = {"version": "0.5", "multiscales": [{"axes": axes, "datasets": datasets}]}
+        group.attrs["ome"] = image
     return hashlib.sha256(pixels.data).hexdigest()
 
 
@@ -63,9 +64,11 @@ def wait_until(is_done: Callable[[], bool], job: subprocess.Popen[bytes]) -> Non
 
 
 def test_waiting_job_reads_each_slide_whole(cluster: Cluster, tmp_path: Path) -> None:
+    digest = create_ome_zarr(tmp_path / "ome")
     expected = {
         f"site/a_files/ {create_pyramid(tmp_path / 'pyramid')}",
-        f"site/b.zarr/ {create_ome_zarr(tmp_path / 'ome')}",
+        f"site/b.zarr/ {digest}",
+        f"site/c.zarr/ {digest}",
     }
     client = cluster.create_bucket()
     keys = json.loads((cluster.directory / "cluster.json").read_text())

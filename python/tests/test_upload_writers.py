@@ -28,12 +28,12 @@ def write_pyramid(flags: str, directory: Path) -> None:
         path.unlink()
 
 
-def write_image(group: zarr.Group, **options: Any) -> None:
-    image: Any = {"multiscales": [{"datasets": [{"path": "s0"}, {"path": "s1"}]}], "offset": float("nan")}
+def write_image(group: zarr.Group, names: tuple[str, ...] = ("s0", "s1"), **options: Any) -> None:
+    image: Any = {"multiscales": [{"datasets": [{"path": name} for name in names]}], "offset": float("nan")}
     group.attrs.update({"ome": image} if group.metadata.zarr_format == 3 else image)
     pixels = np.random.default_rng(1).integers(1, 256, (48, 40), dtype=np.uint16)
-    for level in range(2):
-        group.create_array(f"s{level}", data=pixels[:: 2**level, :: 2**level], chunks=(16, 16), **options)
+    for level, name in enumerate(names):
+        group.create_array(name, data=pixels[:: 2**level, :: 2**level], chunks=(16, 16), **options)
 
 
 def write_ome_zarr(directory: Path, **options: Any) -> None:
@@ -44,9 +44,15 @@ def write_version_2(directory: Path) -> None:
     write_image(zarr.create_group(directory / "S.zarr", zarr_format=2))
 
 
-def write_series(directory: Path) -> None:
+def write_nested_version_2(directory: Path) -> None:
+    """Write the layout that ome-zarr-py has for OME-Zarr 0.4."""
+    group = zarr.create_group(directory / "S.zarr", zarr_format=2)
+    write_image(group, ("0", "1"), chunk_key_encoding={"name": "v2", "separator": "/"})
+
+
+def write_series(names: tuple[str, ...], directory: Path) -> None:
     root = zarr.create_group(directory / "S.zarr", attributes={"ome": {"bioformats2raw.layout": 3}})
-    write_image(root.create_group("0"))
+    write_image(root.create_group("0"), names)
     root.create_group("OME", attributes={"ome": {"series": ["0"]}})
     (directory / "S.zarr/OME/METADATA.ome.xml").write_text(XML)
 
@@ -60,7 +66,9 @@ WRITERS: dict[str, Callable[[Path], None]] = {
     "shards": partial(write_ome_zarr, shards=(32, 32)),
     "shards-with-leading-index": partial(write_ome_zarr, shards={"shape": (32, 32), "index_location": "start"}),
     "version-2": write_version_2,
-    "bioformats2raw": write_series,
+    "ome-zarr-py": write_nested_version_2,
+    "bioformats2raw": partial(write_series, ("0", "1")),
+    "series-with-named-levels": partial(write_series, ("s0", "s1")),
 }
 
 

@@ -11,6 +11,7 @@ import (
 
 const (
 	zarrSuffix     = ".zarr/"
+	labelsSuffix   = "/labels/"
 	dicomExtension = ".dcm"
 	// minIdentifierLength is the least number of digits of a directory that is no level of a pyramid.
 	minIdentifierLength = 3
@@ -45,6 +46,21 @@ func ListSlides(key string) (slides []string) {
 		}
 	}
 	return slides
+}
+
+// ListOuterImages returns the Deep Zoom or Zarr images that need key, although it is in another locality than their
+// markers. Those are the slide of a descriptor, and each store around a named directory. A store needs neither the marker
+// of such a directory, nor its labels/, which later jobs add.
+func ListOuterImages(key string) (images []string) {
+	if strings.HasSuffix(key, DeepZoomExtension) {
+		return []string{GetSlide(key)}
+	}
+	for directory := GetLocalityPrefix(key); directory != "" && !IsCompletionMarker(key) && !strings.HasSuffix(directory, labelsSuffix); {
+		if directory = getParentDirectory(directory); IsZarrDirectory(directory) {
+			images = append(images, directory)
+		}
+	}
+	return images
 }
 
 // GetSlide returns the innermost slide of key. That is the directory of a marker, S_files/ for S.dzi, and otherwise
@@ -93,5 +109,5 @@ func getParentDirectory(directory string) string {
 
 // IsZarrDirectory reports whether the name of directory, with its final slash, is that of a Zarr store.
 func IsZarrDirectory(directory string) bool {
-	return strings.HasSuffix(strings.ToLower(directory), zarrSuffix)
+	return strings.EqualFold(directory[max(len(directory)-len(zarrSuffix), 0):], zarrSuffix)
 }

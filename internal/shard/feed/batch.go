@@ -19,6 +19,8 @@ const (
 
 // batch sums up consecutive changes of an outbox by slide.
 type batch struct {
+	// changedImages has the time of the last change for each result of tile.ListOuterImages.
+	changedImages map[tile.RoutingKey]int64
 	// slides is in the order of their first changes.
 	slides []*changedSlide
 	byName map[batchKey]*changedSlide
@@ -42,7 +44,19 @@ type changedSlide struct {
 	isDescribed, isConfirmed bool
 }
 
+func (b *batch) addImageChanges(change tileindex.Change) {
+	bucket, key := change.Key.Split()
+	for _, name := range tile.ListOuterImages(key) {
+		if b.changedImages == nil {
+			b.changedImages = map[tile.RoutingKey]int64{}
+		}
+		image := tile.NewRoutingKey(bucket, name)
+		b.changedImages[image] = max(b.changedImages[image], change.Time)
+	}
+}
+
 func (b *batch) addChange(change tileindex.Change) {
+	b.addImageChanges(change)
 	key := batchKey{change.Slide, change.Flags&tileindex.ChangeIsDeletedDirectory != 0}
 	slide := b.byName[key]
 	if slide == nil {

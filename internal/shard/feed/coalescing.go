@@ -98,6 +98,7 @@ func (c *coalescing) runPass(firstIndex uint64) (restIndex uint64, err error) {
 		if err != nil {
 			return 0, err
 		}
+		c.images.addChanges(pending.changedImages)
 		changes, err := c.coalesceBatch(&pending, isRest)
 		isCoalesced := !slices.ContainsFunc(pending.slides, func(slide *changedSlide) bool { return !slide.isWhole })
 		if err == nil && (len(changes) < changeCount || !isCoalesced || slices.ContainsFunc(changes, isDeletedDirectory)) {

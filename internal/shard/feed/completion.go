@@ -155,7 +155,7 @@ func (s *SpanningSlides) CompleteOtherParts(found *SlideParts) error {
 	}
 	now, err := term.ReadClusterTime()
 	if err == nil && found.local.IsComplete && term.Maps.GetMap().HasLevel(clustermap.Level4) {
-		_, err = s.slides.CompletePart(&tileindex.PartCompletion{Slide: found.slide, LastChange: found.local.LastChange, Time: now.Timestamp.UnixMilli(), IsRevoked: true})
+		err = s.slides.commitCompletion(&tileindex.PartCompletion{Slide: found.slide, LastChange: found.local.LastChange, Time: now.Timestamp.UnixMilli(), IsRevoked: true})
 	}
 	if err != nil {
 		return err
@@ -174,9 +174,8 @@ func (s *SpanningSlides) CompleteOtherParts(found *SlideParts) error {
 	return nil
 }
 
-// CompletePart serves rpc.MethodCompleteSlidePart.
-func (s Slides) CompletePart(completion *tileindex.PartCompletion) (none struct{}, err error) {
+func (s Slides) commitCompletion(completion *tileindex.PartCompletion) error {
 	operation := &state.SlideOperation{Work: tileindex.SlideMaintenance{Completion: completion}}
-	_, _, err = s.term.Sequencer.Submit(operation, &sequencer.Submission{NeedsWholeRange: true})
-	return none, err
+	_, _, err := s.term.Sequencer.Submit(operation, &sequencer.Submission{NeedsWholeRange: true})
+	return err
 }

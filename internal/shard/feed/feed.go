@@ -37,6 +37,7 @@ func Start(term *leadership.Term, limits LogLimits, slots ReadSlots) *Feed {
 		Spanning: &SpanningSlides{slides: slides, readings: map[tile.RoutingKey]partsReading{}},
 		Publisher: &Publisher{
 			term: term, slides: slides, outbox: term.State.GetOutbox(), maxBacklogSize: limits.OutboxSize,
+			images:  &imageParts{term: term, added: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1), changedAt: map[tile.RoutingKey]int64{}},
 			changed: scheduler.NewSignal(), urgent: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1),
 		},
 		Log: &LogServer{
@@ -46,6 +47,7 @@ func Start(term *leadership.Term, limits LogLimits, slots ReadSlots) *Feed {
 	}
 	f.Log.updated.Store(&sched.Event{})
 	scheduler.Go(f.Publisher.run)
+	scheduler.Go(f.Publisher.images.run)
 	if term.State.GetRange().Start == "" {
 		scheduler.Go(f.Log.runTrimming)
 	}
@@ -69,6 +71,7 @@ func (f *Feed) FinishApply(effects state.FeedEffects) {
 func (f *Feed) Stop() {
 	f.FinishApply(state.FeedEffects{HasChange: true, HasUrgentChange: true, HasLogUpdate: true})
 	f.Log.nearlyFull.Notify()
+	f.Publisher.images.added.Notify()
 }
 
 // callShard sends an idempotent request to the leader of shard.

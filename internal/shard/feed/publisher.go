@@ -35,6 +35,7 @@ const (
 type Publisher struct {
 	term            *leadership.Term
 	slides          Slides
+	images          *imageParts
 	outbox          *changelog.Outbox
 	changed, urgent sched.Signal
 	// These are entries of the shard's log. Both start at 0 in each term.
@@ -101,7 +102,10 @@ func (p *Publisher) Flush(request *FlushRequest) (none struct{}, err error) {
 	if request.IsReleasing {
 		return none, p.emptyOutbox()
 	}
-	return none, p.publishOutbox()
+	if err := p.publishOutbox(); err != nil {
+		return none, err
+	}
+	return none, p.images.endPendingCompletions()
 }
 
 func (p *Publisher) emptyOutbox() error {
@@ -161,6 +165,7 @@ func (p *Publisher) publishOutbox() error {
 		var pending batch
 		index, err := p.outbox.VisitChanges(p.publishedIndex.Load()+1, p.outbox.GetLastIndex(), maxBatchBytes, pending.addChange)
 		if err == nil {
+			p.images.addChanges(pending.changedImages)
 			err = p.publishBatch(&pending)
 		}
 		if err != nil {

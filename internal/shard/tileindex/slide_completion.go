@@ -46,6 +46,9 @@ type PartCompletion struct {
 	Time int64 `cbor:"3,keyasint"`
 	// IsRevoked ends the completion at LastChange instead, in the shard that has the marker. It needs feature level 4.
 	IsRevoked bool `cbor:"4,keyasint,omitempty"`
+	// EndsBefore, unless 0, only ends a completion that is dated before it, because a part of the image in another locality has
+	// changed at Time. It needs feature level 4.
+	EndsBefore int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // SlidePart is the state of a slide in one shard.
@@ -174,6 +177,9 @@ func (t *SlideTable) completePart(request *PartCompletion, position Position) {
 	completion := Stamp{Position: ReadPosition(wire.NewReader(request.LastChange)), Time: request.Time}
 	if t.header.Phase != SlidesKnown {
 		return
+	} else if request.EndsBefore != 0 {
+		t.endCompletion(request, position)
+		return
 	}
 	slide := t.ensureRecord(directory)
 	if slide.LastChange == (Position{}) {
@@ -192,6 +198,18 @@ func (t *SlideTable) completePart(request *PartCompletion, position Position) {
 		stamp := Stamp{Position: position, Time: completion.Time}
 		t.reportChange(Change{Stamp: stamp, Slide: directory, Key: directory + tile.CompletionMarker, Flags: ChangeIsUrgent})
 	}
+}
+
+// endCompletion counts as a change of the slide, so that no delayed PartCompletion undoes it.
+func (t *SlideTable) endCompletion(request *PartCompletion, position Position) {
+	slide, stamp := t.findSlide(request.Slide), Stamp{Position: position, Time: request.Time}
+	if slide == nil || !slide.IsComplete() || slide.Completion.Time >= request.EndsBefore {
+		return
+	}
+	slide.endPeriod(request.Time)
+	slide.merge(stamp.getHistory(false))
+	t.markChanged(slide)
+	t.reportChange(Change{Stamp: stamp, Slide: request.Slide, Key: request.Slide + tile.CompletionMarker, Flags: ChangeIsUrgent})
 }
 
 // hasNestedTiles reports whether slide, which counts no tile, is a nested slide that has tiles.

@@ -196,19 +196,6 @@ func TestKnownBugAbandonedArchiveCompletesASlideThatSpansShards(t *testing.T) {
 	})
 }
 
-func TestKnownBugZarrImageStaysCompleteWithoutANamedLevel(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "after the delete of a level", func(t *testing.T) {
-		runTrial(t, getMarkerOptions(1), func(r *trial) {
-			r.Require(r.observer.client.CreateBucket(background, scratchBucket))
-			level, image := r.createMarkedSlide("S.zarr/s0/", 1), r.createMarkedSlide("S.zarr/", 1)
-			r.Require(errors.Join(level.putTile(background, level.getMarker()), image.putTile(background, image.getMarker())))
-			r.Require(getError(r.observer.client.DeletePrefix(background, scratchBucket, level.name, time.Time{})))
-			image.requireCompletion(false, "the delete of a level")
-		})
-	})
-}
-
 // issueMarkerTicket returns the context of a request in which no clock shows a delay.
 func (s markedSlide) issueMarkerTicket(gateway *client.Client) context.Context {
 	text, issueError := gateway.IssueWriteTicket(background, fmt.Sprint("call-", s.random.Uint64()), scratchBucket, []string{s.getMarker().Key})

@@ -5,5 +5,5 @@
 - **Cause:** The cluster counts `S.dzi` in its parent, and each named directory of a Zarr image as a slide. The package used only the states under its prefix, and put one marker.
 - **Fix:** The check lists the descriptors before and after the read, compares their times with the completion, and requires the levels that the image's metadata names. Both completing calls mark the named directories first.
 - **Cost:** Two listings for each directory with descriptors, and one read for each Zarr image. `complete_slide` makes up to three more requests. A descriptor that is put over 250 ms after its marker needs another marker.
-- **Still open:** The feed still says `completed` for such a slide. A descriptor that was deleted before the read, and a deleted `labels/`, go unnoticed.
+- **Later:** [the cluster ends such a completion too](image-stays-complete-after-a-part-changes.md). A deleted `labels/` goes unnoticed.
 - **Test:** The last three tests of `python/tests/test_changes.py`.

@@ -26,12 +26,14 @@ def _get_descriptor_key(slide: str) -> str:
 
 
 def _list_levels(content: bytes) -> list[str]:
-    """Return the paths of the levels in the zarr.json or the .zattrs of an OME-Zarr image."""
+    """Return the paths of the levels or label images in the zarr.json or the .zattrs of an OME-Zarr group."""
     try:
         document: Any = json.loads(content)
         attributes = document.get("attributes", document)
-        images = attributes.get("ome", attributes)["multiscales"]
-        return [dataset["path"].strip("/") for image in images for dataset in image["datasets"]]
+        attributes = attributes.get("ome", attributes)
+        levels = [dataset["path"] for image in attributes.get("multiscales", []) for dataset in image["datasets"]]
+        labels = attributes.get("labels")
+        return [path.strip("/") for path in levels + (labels if isinstance(labels, list) else [])]
     except (ValueError, KeyError, TypeError, AttributeError):
         return []
 
@@ -40,7 +42,7 @@ class CompletionCheck:
     """The states of the slides under a prefix at the start of a read.
 
     The cluster counts S.dzi in its own directory, and each named level of a Zarr image as a slide of its own.
-    So the completion of S_files/ or S.zarr/ alone says nothing about those.
+    Their changes end the completion of S_files/ or S.zarr/ only a moment later, and only from feature level 4.
     """
 
     def __init__(self, transport: Transport, bucket: str, prefix: str) -> None:
@@ -65,7 +67,9 @@ class CompletionCheck:
             raise IncompleteSlideError(
                 f"slide {slide!r} is not complete: {_get_descriptor_key(slide)!r} was put after {slide + MARKER!r}"
             )
-        if is_zarr(slide) and slide.startswith(self._prefix):
+        # Of the directories in a store, only those of labels/ can change without an effect on its completion.
+        is_labels = "/labels/" in slide and any(map(is_zarr, iterate_directories(slide)))
+        if (is_zarr(slide) or is_labels) and slide.startswith(self._prefix):
             self._require_levels(slide)
         self._required_slides.add(slide)
 

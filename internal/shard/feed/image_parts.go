@@ -1,0 +1,140 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
+)
+
+// The descriptor and the named directories of an image are in other localities than its marker. Their leaders end its
+// completion when they read a change of them from the outbox, whatever has made it. Only a flush waits for that.
+
+const (
+	// The dates of two shards order a change after a marker if they differ by more than imagePartMargin.
+	imagePartMargin = 250 * time.Millisecond
+	// maxPendingImageCount bounds the memory while the shards of the markers are unavailable.
+	maxPendingImageCount = 1 << 16
+)
+
+// imageParts is safe for concurrent use.
+type imageParts struct {
+	term  *leadership.Term
+	added sched.Signal
+	// lock is held while images that were taken from changedAt are in flight.
+	lock  *sched.Semaphore
+	mutex sync.Mutex
+	// changedAt has the last change of a part of each pending image, in Unix milliseconds.
+	changedAt map[tile.RoutingKey]int64
+}
+
+// addChanges takes batch.changedImages. A follower gives the images of a backup the states of their sources.
+func (p *imageParts) addChanges(changedAt map[tile.RoutingKey]int64) {
+	clusterMap := p.term.Maps.GetMap()
+	if len(changedAt) == 0 || !clusterMap.HasLevel(clustermap.Level4) {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, image := range slices.Sorted(maps.Keys(changedAt)) {
+		bucket, _ := image.Split()
+		backup := clusterMap.Buckets[bucket].Backup
+		isFollowed := backup.Version != 0 && (backup.FailedOverAt.IsZero() || changedAt[image] < backup.FailedOverAt.UnixMilli())
+		if !isFollowed && len(p.changedAt) < maxPendingImageCount {
+			p.changedAt[image] = max(p.changedAt[image], changedAt[image])
+		}
+	}
+	p.added.Notify()
+}
+
+// run repeats each failed call until the term ends.
+func (p *imageParts) run() {
+	for !p.term.IsStopped() {
+		if p.endPendingCompletions() == nil {
+			p.added.Wait(context.Background(), time.Hour)
+		} else {
+			_ = p.term.Sleep(minInterval) // The loop ends with the term.
+		}
+	}
+}
+
+// endPendingCompletions returns nil once the change log has the effects of all earlier calls of addChanges.
+func (p *imageParts) endPendingCompletions() error {
+	if !p.lock.Acquire(context.Background(), 1, callTimeout) {
+		return protocol.NewError(protocol.StatusUnavailable, "shard %d has not ended the completions of its images within %v", p.term.ID, callTimeout)
+	}
+	defer p.lock.Release(1)
+	p.mutex.Lock()
+	pending := p.changedAt
+	p.changedAt = map[tile.RoutingKey]int64{}
+	p.mutex.Unlock()
+	images, failures := slices.Sorted(maps.Keys(pending)), make([]error, len(pending))
+	var failedShards sync.Map
+	sched.RunLimited(p.term.Scheduler, len(images), maxParallelCallCount, func(index int) {
+		image := images[index]
+		if failures[index] = p.endCompletion(image, pending[image], &failedShards); failures[index] != nil {
+			p.addChanges(map[tile.RoutingKey]int64{image: pending[image]})
+		}
+	})
+	if err := cmp.Or(failures...); err != nil {
+		return protocol.NewError(protocol.StatusUnavailable, "end the completion of an image: %v", err)
+	}
+	return nil
+}
+
+// endCompletion makes no call to a shard in failedShards, and adds one that fails.
+func (p *imageParts) endCompletion(image tile.RoutingKey, changedAt int64, failedShards *sync.Map) error {
+	request := &tileindex.PartCompletion{Slide: image, Time: changedAt, EndsBefore: changedAt - imagePartMargin.Milliseconds()}
+	var shard clustermap.ShardID
+	err := runWithMap(p.term, func(clusterMap *clustermap.Map) error {
+		shard = clusterMap.FindShard(image + tile.CompletionMarker).ID
+		if failure, hasFailed := failedShards.Load(shard); hasFailed {
+			return failure.(error)
+		}
+		_, err := callShard[struct{}](p.term, shard, rpc.MethodCompleteSlidePart, request)
+		return err
+	})
+	if err != nil {
+		failedShards.Store(shard, err)
+	}
+	return err
+}
+
+// isEndedBy reports whether this shard has the marker of a completion that request ends. Most requests need no commit.
+func (s Slides) isEndedBy(request *tileindex.PartCompletion) (isEnded bool, err error) {
+	err = s.term.ReadConfirmed(func() error {
+		part, err := s.readPart(request.Slide, tile.GetKeyRange(request.Slide+tile.CompletionMarker))
+		isEnded = part.IsComplete && part.CompletedAt < request.EndsBefore
+		return err
+	})
+	return isEnded, err
+}
+
+// CompletePart serves rpc.MethodCompleteSlidePart.
+func (p *Publisher) CompletePart(request *tileindex.PartCompletion) (none struct{}, err error) {
+	if request.EndsBefore == 0 {
+		return none, p.slides.commitCompletion(request)
+	}
+	isEnded, err := p.slides.isEndedBy(request)
+	if !isEnded || err != nil {
+		return none, err
+	} else if err := p.slides.commitCompletion(request); err != nil {
+		return none, err
+	}
+	// A split may have moved the marker before the commit.
+	if isEnded, err := p.slides.isEndedBy(request); isEnded || err != nil {
+		return none, cmp.Or[error](err, codec.ErrWrongShard)
+	}
+	return none, p.publishOutbox()
+}

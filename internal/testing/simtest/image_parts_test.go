@@ -1,0 +1,108 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/testing/knownbug"
+	"stripeseal/internal/testing/simcluster"
+)
+
+// These tests show that a change of the descriptor or of a named directory ends the completion of an image.
+
+// imagePartDelay exceeds the longest interval of a shard's publications.
+const imagePartDelay = 6 * time.Second
+
+// createImage puts part just before the marker.
+func (r *trial) createImage(name, part string, tileCount int) markedSlide {
+	image := r.createMarkedSlide(name, tileCount)
+	r.Require(image.putTile(background, r.newTile(part, 20)))
+	r.Require(image.putTile(background, image.getMarker()))
+	return image
+}
+
+func runWithImages(t *testing.T, scenario func(r *trial)) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{Seed: 1, NodeCount: 5, ShardCount: 4}, func(r *trial) {
+		r.Require(r.observer.client.CreateBucket(background, scratchBucket))
+		scenario(r)
+	})
+}
+
+func TestChangeOfAPartEndsTheCompletionOfItsImage(t *testing.T) {
+	runWithImages(t, func(r *trial) {
+		store := r.observer.client
+		r.Require(store.SetBucketSettings(background, scratchBucket, client.BucketSettings{UndeletePeriod: new(time.Hour)}))
+		for _, layout := range [][2]string{{"a/S_files/", "a/S.dzi"}, {"b/S.zarr/", "b/S.zarr/s1/c/0/0"}, {"c/S.zarr/", "c/S.zarr/0/s0/zarr.json"}} {
+			image, part := r.createImage(layout[0], layout[1], 3), layout[1]
+			for _, change := range []func() error{
+				func() error { return image.putTile(background, r.newTile(part, 20)) },
+				func() error { return store.Delete(background, scratchBucket, part) },
+				func() error { return getError(store.DeletePrefix(background, scratchBucket, part, time.Time{})) },
+			} {
+				r.Sleep(imagePartDelay)
+				image.requireCompletion(true, "a marker that follows its part, or a restore of that")
+				page, err := store.ReadChanges(background, scratchBucket, client.ChangeOptions{Cursor: client.CursorNow, Prefix: image.name, IsSynced: true})
+				r.Require(err)
+				r.Sleep(time.Second)
+				r.Require(change())
+				later, err := store.ReadChanges(background, scratchBucket, client.ChangeOptions{Cursor: page.Cursor, Prefix: image.name + tile.CompletionMarker, IsSynced: true})
+				if r.Require(err); len(later.Changes) == 0 || later.Changes[0].Slide != image.name || later.Changes[0].Event != client.EventChanged {
+					r.Fatalf("after a change of %s, the feed has %+v, expected a change of the image", part, later.Changes)
+				}
+				image.requireCompletion(false, "a change of "+part)
+				r.Require(getError(store.Restore(background, scratchBucket, client.Selection{Prefix: part[:2]}, page.CompleteUntil)))
+			}
+		}
+	})
+}
+
+func TestImageKeepsItsCompletionBesideLabelsAndOtherDescriptors(t *testing.T) {
+	runWithImages(t, func(r *trial) {
+		images := []markedSlide{r.createImage("S.zarr/", "S.zarr/s0/0", 3), r.createImage("S_files/", "S.dzi", 3)}
+		r.Sleep(time.Second)
+		for _, key := range []string{"S.zarr/labels/zarr.json", "S.zarr/labels/cells/s0/0", "S.zarr/s0/_SUCCESS", "T.dzi"} {
+			r.Require(images[0].putTile(background, r.newTile(key, 20)))
+		}
+		// The next leaders read the unreleased changes again.
+		r.killAll()
+		startIfStopped(r.Machines...)
+		r.WaitUntilHealthy()
+		r.Sleep(imagePartDelay)
+		for _, image := range images {
+			image.requireCompletion(true, "changes that it does not need")
+		}
+	})
+}
+
+func TestChangeOfAPartEndsACompletionAfterACrash(t *testing.T) {
+	t.Parallel()
+	runTrial(t, getMarkerOptions(1), func(r *trial) {
+		r.Require(r.observer.client.CreateBucket(background, scratchBucket))
+		image := r.createImage("S_files/", "S.dzi", 200)
+		r.Sleep(time.Second)
+		r.Require(r.observer.client.Delete(background, scratchBucket, "S.dzi"))
+		r.killAll()
+		startIfStopped(r.Machines...)
+		r.WaitUntilHealthy()
+		r.Sleep(imagePartDelay)
+		image.requireCompletion(false, "the delete of the descriptor")
+		r.Require(image.putTile(background, image.getMarker()))
+		image.requireCompletion(true, "another marker")
+	})
+}
+
+func TestKnownBugImageStaysCompleteAfterAnImmediateChangeOfAPart(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "after the delete of a level", func(t *testing.T) {
+		runTrial(t, getMarkerOptions(1), func(r *trial) {
+			r.Require(r.observer.client.CreateBucket(background, scratchBucket))
+			image := r.createImage("S.zarr/", "S.zarr/s0/0", 3)
+			r.Require(r.observer.client.Delete(background, scratchBucket, "S.zarr/s0/0"))
+			r.Sleep(imagePartDelay)
+			image.requireCompletion(false, "the delete of a level")
+		})
+	})
+}

@@ -1,0 +1,15 @@
+# An image stayed `completed` after its descriptor or a named level had changed
+
+- **Found by** testers (models). One of them also showed that Python's `require_complete`, the documented remedy, missed an imported descriptor, a level of bioformats2raw's layout, and a level of a label image.
+- **Cause:** `S.dzi` and `S.zarr/s1/` are other localities than the marker, usually in other shards, so the slide's record never saw their changes.
+- **Fix:** The leader of such a key finds its change in the outbox, and asks the marker's shard to end an earlier completion (level 4). The outbox has every kind of change, also expiries and prefix deletes, and a new leader reads it again.
+  The request is idempotent, since it compares the two dates. A synced read of the feed waits for it. A restore of such a key repeats the image's marker. Python checks the levels of `labels/` too.
+- **Left out on purpose:** `labels/`, which analysis jobs add to a complete image, and which would make each such job undo its own trigger. The markers of inner directories, which tools write in their own order. A backup, whose follower copies the states.
+- **Options that were dropped, before any was built:**
+  - A revocation before each write of such a key. ome-zarr-py has all chunks in named levels, so each batch would wait for a second shard.
+  - Parts like those of a slide that spans shards. The record would need the list of its directories, with their names in splits, checkpoints and purges.
+  - A flush of the other shards before each marker, which orders both without a clock. The marker's leader knows no list of a store's directories, and markers would fail while the feed's shard is down.
+- **Cost:** one request for each changed image in each publication, and a commit only if it was complete. Not timed. A writer that puts the descriptor over 250 ms after the marker now has an incomplete slide.
+- **Still open:** a change within 250 ms after the marker, which the dates of two nodes cannot order (`TestKnownBugImageStaysCompleteAfterAnImmediateChangeOfAPart`). A smaller margin would end right completions.
+  The queue is in memory, so a request is lost if the marker's shard is down for over 8 s and the sender's term then ends.
+- **Tests:** `image_parts_test.go` in `internal/testing/simtest`, and `test_label_image_without_one_of_its_levels_is_incomplete`. Two Python tests accept the cluster's reason now as well as the client's, whichever comes first.
