@@ -357,9 +357,11 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 ### completion
 
+- [An abandoned tar upload completed a later change of a slide that spans shards](bugs/completion/abandoned-archive-hides-a-change.md)
 - [A restarted reader of the feed missed deletes](bugs/completion/feed-readers-missed-deletes.md)
 - [`upgrade finalize` completed slides whose tiles had been deleted](bugs/completion/finalization-completed-slides-after-deletes.md)
 - [`upload` accepted an IIIF pyramid without a tiny edge tile, and a cut ImageJ TIFF](bugs/completion/iiif-edge-tile-and-imagej-stack.md)
+- [An image stayed `completed` after its descriptor or a named level had changed](bugs/completion/image-stays-complete-after-a-part-changes.md)
 - [A marker completed a later change, or was acknowledged before its slide was complete](bugs/completion/marker-completed-a-later-change.md)
 - [Numbered directories were completed together, or lost their markers](bugs/completion/numbered-siblings-completed-together.md)
 - [Python's `require_complete` missed changes, and refused complete slides](bugs/completion/python-require-complete.md)

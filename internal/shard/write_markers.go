@@ -32,6 +32,11 @@ func (w markerWriter) prepareMarkers(write *state.WriteOperation, precondition *
 			return protocol.NewError(protocol.StatusUnavailable, "%v", err) // The sender may have a later map.
 		}
 	}
+	if isUpload && precondition.MayBeAbandoned() && w.term.Maps.GetMap().HasLevel(clustermap.Level3) {
+		if err := w.noteHiddenChanges(write, precondition); err != nil {
+			return err
+		}
+	}
 	slides := listCompletedSlides(write)
 	if len(slides) == 0 || precondition.MarkedSlides != nil || !w.term.Maps.GetMap().HasLevel(clustermap.Level3) {
 		return nil
@@ -47,6 +52,9 @@ func (w markerWriter) prepareMarkers(write *state.WriteOperation, precondition *
 		parts, err := w.spanningSlides.ReadParts(slide)
 		if err == nil {
 			err = w.orderer.CheckLateMarker(precondition, slide, parts.ChangedAt, isUpload)
+		}
+		for index := 0; err == nil && index < len(parts.HiddenChangeTimes); index++ {
+			err = w.orderer.CheckLateMarker(precondition, slide, parts.HiddenChangeTimes[index], isUpload)
 		}
 		if err != nil {
 			return err
@@ -67,6 +75,23 @@ func (w markerWriter) prepareMarkers(write *state.WriteOperation, precondition *
 		return err
 	}
 	return sequencer.VisitInParallel(w.term.Scheduler, guarded, 1, w.spanningSlides.CompleteOtherParts)
+}
+
+// noteHiddenChanges precedes an upload that may be abandoned. Its call may go on to put the marker of a slide in another
+// shard, which sees only the time of the last change here. So the changes that it must not complete are noted first.
+func (w markerWriter) noteHiddenChanges(write *state.WriteOperation, precondition *sequencer.WritePrecondition) error {
+	isVisited := map[string]bool{"": true}
+	for _, mutation := range write.Mutations {
+		name := tile.GetSlide(mutation.Key)
+		slide := tile.NewRoutingKey(write.Bucket, name)
+		if !isVisited[name] && w.spanningSlides.HasPartWithoutMarker(slide) && w.orderer.CheckLateMarker(precondition, slide, 0, true) != nil {
+			if err := w.spanningSlides.NoteHiddenChange(slide, precondition.GetStartedAt()); err != nil {
+				return err
+			}
+		}
+		isVisited[name] = true
+	}
+	return nil
 }
 
 // checkMarkers keeps the markers of write from completing changed, and the slides that have changed in this shard

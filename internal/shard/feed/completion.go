@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"time"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
@@ -63,6 +64,8 @@ type SlideParts struct {
 	LocalEnd tile.RoutingKey
 	// ChangedAt is the last change of the other parts in Unix milliseconds, or 0.
 	ChangedAt int64
+	// HiddenChangeTimes has the SlideState.HiddenChangeAt of each other part that has one.
+	HiddenChangeTimes []int64
 	// ReadBy is a sequence since which they have not changed.
 	ReadBy uint64
 	// ChangedAfter, unless 0, is a sequence after which one of them has changed.
@@ -96,10 +99,32 @@ func (s *SpanningSlides) ReadParts(slide tile.RoutingKey) (*SlideParts, error) {
 		return nil, newPartsError(err)
 	}
 	for _, other := range found.others {
-		found.ChangedAt = max(found.ChangedAt, other.ChangedAt)
+		if found.ChangedAt = max(found.ChangedAt, other.ChangedAt); other.HiddenChangeAt != 0 {
+			found.HiddenChangeTimes = append(found.HiddenChangeTimes, other.HiddenChangeAt)
+		}
 	}
 	s.recordReading(found, readFrom)
 	return found, nil
+}
+
+// HasPartWithoutMarker reports whether this shard has keys of slide, and another has its marker.
+func (s *SpanningSlides) HasPartWithoutMarker(slide tile.RoutingKey) bool {
+	own := s.slides.term.State.GetRange()
+	return own.Overlaps(tileindex.GetLocalityRange(slide)) && !own.Contains(slide+tile.CompletionMarker)
+}
+
+// NoteHiddenChange makes the last change of slide its SlideState.HiddenChangeAt, unless that change is from startedAt on.
+func (s *SpanningSlides) NoteHiddenChange(slide tile.RoutingKey, startedAt time.Duration) error {
+	term := s.slides.term
+	changedAt, err := term.Index.FindChangeTime(slide)
+	if err != nil {
+		return err
+	}
+	now, err := term.ReadClusterTime()
+	if err == nil && now.Timestamp.Sub(time.UnixMilli(changedAt)) > term.Now()-startedAt {
+		s.slides.hiddenChanges.Store(slide, changedAt)
+	}
+	return err
 }
 
 func newPartsError(cause error) error {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"stripeseal/internal/base/sched"
@@ -31,7 +32,7 @@ type Feed struct {
 // Start starts the publisher.
 func Start(term *leadership.Term, limits LogLimits, slots ReadSlots) *Feed {
 	limits = limits.addDefaults()
-	scheduler, slides := term.Scheduler, Slides{term: term, slots: slots}
+	scheduler, slides := term.Scheduler, Slides{term: term, slots: slots, hiddenChanges: &sync.Map{}}
 	f := &Feed{
 		Slides:   slides,
 		Spanning: &SpanningSlides{slides: slides, readings: map[tile.RoutingKey]partsReading{}},

@@ -3,6 +3,7 @@ package feed
 import (
 	"errors"
 	"strings"
+	"sync"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
@@ -17,6 +18,8 @@ import (
 type Slides struct {
 	term  *leadership.Term
 	slots ReadSlots
+	// hiddenChanges has the SlideState.HiddenChangeAt of the few slides that span a bound of the shard.
+	hiddenChanges *sync.Map
 }
 
 // PartRequest is that of rpc.MethodDescribeSlidePart. The keys from Start to End are within the slide and the shard.
@@ -45,6 +48,8 @@ type SlideState struct {
 	// Content is nil unless the request has NeedsContent.
 	Content *tileindex.SlideContent `cbor:"8,keyasint,omitempty"`
 	Past    PastCompletion          `cbor:"9,keyasint,omitempty"`
+	// HiddenChangeAt, unless 0, is an earlier ChangedAt, which an upload that may be abandoned has replaced in this term.
+	HiddenChangeAt int64 `cbor:"10,keyasint,omitempty"`
 }
 
 func (s *SlideState) getEvent() protocol.Event {
@@ -100,8 +105,10 @@ func (s Slides) readPart(slide tile.RoutingKey, keys tile.Range) (SlideState, er
 	if slide.GetLocality() != slide && part.LastChange == (tileindex.Position{}) {
 		part.HasTiles = false
 	}
+	stored, _ := s.hiddenChanges.Load(slide)
+	hiddenChangeAt, _ := stored.(int64)
 	return SlideState{
-		HasTiles: part.HasTiles, IsComplete: part.IsComplete, HasNestedSlides: part.HasNestedSlides,
+		HiddenChangeAt: hiddenChangeAt, HasTiles: part.HasTiles, IsComplete: part.IsComplete, HasNestedSlides: part.HasNestedSlides,
 		ChangedAt: part.ChangedAt, CompletedAt: part.CompletedAt, LastChange: part.LastChange.Append(nil),
 	}, err
 }

@@ -180,17 +180,36 @@ func TestSlowArchiveCompletesItsOwnTiles(t *testing.T) {
 	})
 }
 
-// The archive's own tile hides the time of the delete from the marker's shard.
-func TestKnownBugAbandonedArchiveCompletesASlideThatSpansShards(t *testing.T) {
+// The archive's own tiles follow the delete in its shard.
+func TestAbandonedArchiveCompletesNoLaterChange(t *testing.T) {
+	runWithMarkedSlides(t, getMarkerOptions(1), func(s markedSlide) {
+		release := s.abandonArchive(s.Dial(s.Main, "writer:1"), s.newTile(s.name+"tile-new", 20), s.newTile(s.name+"tile-newer", 20), s.getMarker())
+		s.Sleep(minCallerTimeout + 10*time.Millisecond)
+		s.deleteLastTile()
+		release()
+		s.requireCompletion(false, "an abandoned archive")
+		s.uploadInSteps(s.startLateCall().ctx, s.observer.client, []client.Tile{s.newTile(s.name+"tile-new", 20), s.getMarker()})
+		s.requireCompletion(true, "a later archive")
+	})
+}
+
+// Only the memory of a leader has the change that the archive's own tile has followed.
+func TestKnownBugAbandonedArchiveCompletesALaterChangeUnderNewLeaders(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "after an abandoned archive", func(t *testing.T) {
 		runTrial(t, getMarkerOptions(1), func(r *trial) {
 			r.Require(r.observer.client.CreateBucket(background, scratchBucket))
-			s := r.createMarkedSlide("spanning/", 200)
-			release := s.abandonArchive(s.Dial(s.Main, "writer:1"), s.newTile(s.name+"tile-new", 20), s.getMarker())
+			s, gateway := r.createMarkedSlide("spanning/", 200), r.Dial(r.Main, "writer:1")
+			newCaller := s.abandonBehindProxy(true)
 			s.Sleep(minCallerTimeout + 10*time.Millisecond)
 			s.deleteLastTile()
-			release()
+			s.Sleep(protocol.MaxFreshSignatureAge)
+			ctx := router.WithCaller(background, newCaller())
+			s.uploadInSteps(ctx, gateway, []client.Tile{s.newTile(s.name+"tile-new", 20)})
+			s.killAll()
+			startIfStopped(s.Machines...)
+			s.WaitUntilHealthy()
+			s.uploadInSteps(ctx, gateway, []client.Tile{s.getMarker()})
 			s.requireCompletion(false, "an abandoned archive")
 		})
 	})

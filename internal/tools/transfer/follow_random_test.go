@@ -28,11 +28,14 @@ import (
 //   - The backup has every change before complete_until.
 //   - The deletes that no reset has confirmed never exceed the limit, and a source that has lost tiles causes none.
 //   - A slide that the backup reports as complete has the tiles that some marker has completed.
+//   - The backup has one name of a renamed tile, also while it refuses the new one.
 //   - The backup catches up once the faults end, and its slides then have the states of the source's.
 //   - After a failover, the followers exit and undo no write.
 
 const (
 	trialSuspendedCount = 300
+	// renamedVersion is the content of no other tile.
+	renamedVersion = 1 << 30
 	// The source has trialStudyCount studies that only a mass delete changes.
 	trialStudyCount, trialStudySize = 24, 50
 )
@@ -48,6 +51,9 @@ var trialSlides = func() map[string][]string {
 	}
 	return slides
 }()
+
+// renamedKeys is the old and the new name of one tile.
+var renamedKeys = []string{"old/name", "new/name"}
 
 type followTrial struct {
 	*siteLoad
@@ -66,6 +72,8 @@ type followTrial struct {
 	// stored is the backup's keys at the last check. deletedCounts is those that each partition has lost since the last reset.
 	stored        map[string]bool
 	deletedCounts map[int]int
+	// isRenaming means that the source has one of renamedKeys, and that the backup has had the first.
+	isRenaming bool
 }
 
 // TestFollowerUnderRandomFaults runs the seed STRIPESEAL_FOLLOWER_SEED instead of its own, if that is set.
@@ -254,6 +262,9 @@ func (r *followTrial) checkProperties(backup status.Backup) {
 	r.mayOutlastDelete = func(key string) bool {
 		return backup.Suspension != "" || slices.ContainsFunc(backup.ProtectedDirectories, func(directory string) bool { return strings.HasPrefix(key, directory) })
 	}
+	if r.isRenaming && r.listVersions(r.backup, renamedKeys[0])[""] == "" && r.listVersions(r.backup, renamedKeys[1])[""] == "" {
+		r.t.Fatal("the backup has no name of the renamed tile")
+	}
 	r.checkCompleteSlides()
 	stored := r.checkBackup(backup.CompleteUntil)
 	keyCounts := map[int]int{}
@@ -369,13 +380,20 @@ func (r *followTrial) killNodes() {
 
 // restrictBackup kills the followers while they have pending keys.
 func (r *followTrial) restrictBackup(restrict, release func() error) {
+	r.requireWrite(renamedVersion, renamedKeys[0])
+	r.waitForBackup("the old name arrives", func(status.Backup) bool { return r.listVersions(r.backup, renamedKeys[0])[""] != "" })
 	requireNoError(r.t, restrict())
+	r.requireWrite(renamedVersion, renamedKeys[1])
+	r.requireWrite(deletedVersion, renamedKeys[0])
+	r.isRenaming = true
 	r.changeAndCheck()
 	r.changeAndCheck()
 	r.stopFollowers()
 	r.startFollowers()
 	r.changeAndCheck()
 	requireNoError(r.t, release())
+	r.isRenaming = false
+	r.requireWrite(deletedVersion, renamedKeys[1])
 }
 
 func (r *followTrial) holdBackup() {
@@ -425,6 +443,7 @@ func (r *followTrial) deleteStudies() {
 // rewriteSource gives every key a known version again.
 func (r *followTrial) rewriteSource() {
 	r.writeStudies()
+	r.requireWrite(deletedVersion, renamedKeys...)
 	for slide, keys := range trialSlides {
 		r.requireWrite(deletedVersion, append([]string{slide + tile.CompletionMarker}, keys...)...)
 	}

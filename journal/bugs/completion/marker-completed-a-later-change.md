@@ -10,5 +10,5 @@
   - A digest of keys and ETags in the marker. Indexed tiles have their ETags on the capacity disks, and an import can change a multipart ETag.
   - Refusing every marker that meets a change. A tar with a marker would starve beside other uploads of its slide. It is now stored without completing once the change is known to be concurrent.
 - **Cost:** Each write appends 32 bytes to a list at its leader, which keeps at least 4,096 entries and their keys. A marker whose sender's cached fence is from before the last tile takes one more attempt, and one of a changed slide that spans shards always does. Such a marker is refused while one of those shards is down; it used to be stored with an unknown outcome. None of this was timed.
-- **Still open:** For changes in other shards or earlier terms, a late marker is compared by cluster time, which wrong clocks can defeat. A tar upload's own tiles hide an earlier change from that comparison (`TestKnownBugAbandonedArchiveCompletesASlideThatSpansShards`). Before level 4, a marker that fails can complete a slide that spans shards, in the state that it was sent for.
+- **Still open:** For changes in other shards or earlier terms, a late marker is compared by cluster time, which wrong clocks can defeat. See also [the abandoned archive](abandoned-archive-hides-a-change.md). Before level 4, a marker that fails can complete a slide that spans shards, in the state that it was sent for.
 - **Test:** `marker_test.go` in `internal/testing/simtest`. The first 15 cases of `TestAbandonedMarkerCompletesNoLaterChange` failed without the three checks. The random test did not, because its window for that race is about a millisecond. It failed in 16 of 18 runs without the comparison of versions.
