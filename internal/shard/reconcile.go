@@ -69,6 +69,9 @@ func (l *leader) serveReconcile(_ caller, request *reconcileRequest) (codec.Enco
 		next, buckets, err = l.catalog.RegisterExisting(request.start)
 		return err
 	})
+	if l.term.State.GetRangeState().Phase != state.PhaseActive {
+		return rawResponse{0}, nil
+	}
 	response := wire.AppendBytes([]byte{1}, next)
 	for _, bucket := range buckets {
 		response = wire.AppendBytes(response, bucket)

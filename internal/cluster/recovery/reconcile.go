@@ -34,8 +34,7 @@ func (s *Service) reconcileShards(unreported []clustermap.Shard) (createdBuckets
 		}
 	}
 	for _, step := range shard.ReconcileSteps {
-		shards := s.Agent.GetMap().Shards
-		if err := s.callInParallel(len(shards), func(index int) error { return s.reconcileShard(shards[index].ID, step, visitBucket) }); err != nil {
+		if err := s.reconcileAllShards(step, visitBucket); err != nil {
 			return nil, err
 		}
 	}
@@ -49,6 +48,28 @@ func (s *Service) reconcileShards(unreported []clustermap.Shard) (createdBuckets
 	// Pieces that have returned without their object would be listed as unreadable.
 	s.SweepUploads(s.Scheduler.Now())
 	return createdBuckets, nil
+}
+
+// reconcileAllShards also runs step on the children of the splits that happen meanwhile. A parent finishes no step between its
+// handoff and the publication of its children, so the next map has every shard whose keys were left out.
+func (s *Service) reconcileAllShards(step shard.ReconcileStep, visitBucket func(bucket string)) error {
+	isReconciled := map[clustermap.ShardID]bool{}
+	for {
+		current, err := s.Agent.RefreshMap(context.Background())
+		if err != nil {
+			return fmt.Errorf("list the shards to reconcile: %w", err)
+		}
+		shards := slices.DeleteFunc(slices.Clone(current.Shards), func(listed clustermap.Shard) bool { return isReconciled[listed.ID] })
+		if len(shards) == 0 {
+			return nil
+		}
+		if err := s.callInParallel(len(shards), func(index int) error { return s.reconcileShard(shards[index].ID, step, visitBucket) }); err != nil {
+			return err
+		}
+		for _, listed := range shards {
+			isReconciled[listed.ID] = true
+		}
+	}
 }
 
 // reconcileShard waits for as long as the shard is dropping entries, and otherwise for an election.

@@ -14,7 +14,8 @@ import (
 // of the localities, sorted.
 func (r *Registry) RegisterExisting(start tile.RoutingKey) (next tile.RoutingKey, buckets []string, err error) {
 	var localities []tile.RoutingKey
-	if start == "" {
+	// A new leader continues the scan of its predecessor.
+	if wasRebuilding := r.isRebuilding.Swap(true); start == "" || !wasRebuilding {
 		localities = r.forgetRegistrations()
 	}
 	maxCount := len(localities) + catalogBatchCount
@@ -47,10 +48,14 @@ func (r *Registry) RegisterExisting(start tile.RoutingKey) (next tile.RoutingKey
 	r.mutex.Unlock()
 	defer r.Unpin(toUnpin)
 	slices.Sort(buckets)
-	return next, slices.Compact(buckets), r.sendCatalogChange(pinned, state.CatalogOperation{Generation: generation})
+	err = r.sendCatalogChange(pinned, state.CatalogOperation{Generation: generation})
+	if err != nil || next == "" {
+		r.isRebuilding.Store(false)
+	}
+	return next, slices.Compact(buckets), err
 }
 
-// forgetRegistrations makes the next put to each empty locality add its record again. It returns the pinned
+// forgetRegistrations makes the next put to each locality add its record again. It returns the pinned
 // localities, whose puts may be past that step.
 func (r *Registry) forgetRegistrations() (pinned []tile.RoutingKey) {
 	r.mutex.Lock()

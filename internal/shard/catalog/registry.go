@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/base/tile"
@@ -43,6 +44,8 @@ type Registry struct {
 	term    *leadership.Term
 	routes  routeTable
 	queries queryBatcher
+	// isRebuilding is set while RegisterExisting scans the shard. A locality that has a tile may then lack its record.
+	isRebuilding atomic.Bool
 
 	mutex sync.Mutex
 	// localities is keyed by tile.RoutingKey.GetLocality.
@@ -176,11 +179,14 @@ func (r *Registry) PinLocalities(keys []tile.RoutingKey) ([]*tileindex.WrittenLo
 }
 
 // register adds the records of pinned localities, and ends their attempt.
-func (r *Registry) register(registrations []*registration, generation codec.CatalogGeneration) error {
-	// A locality that has a tile needs no request, so a catalog outage stops only new ones.
-	empty, err := r.selectEmpty(registrations)
+func (r *Registry) register(registrations []*registration, generation codec.CatalogGeneration) (err error) {
+	missing := registrations
+	if !r.isRebuilding.Load() {
+		// A locality that has a tile needs no request, so a catalog outage stops only new ones.
+		missing, err = r.selectEmpty(registrations)
+	}
 	if err == nil {
-		err = r.sendCatalogChange(empty, state.CatalogOperation{Generation: generation})
+		err = r.sendCatalogChange(missing, state.CatalogOperation{Generation: generation})
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
