@@ -37,6 +37,9 @@ type pendingWrite struct {
 // entries again once they are committed.
 func (r *replica) handleAppend(m *message) {
 	r.noteLeaderContact(m)
+	if r.checkDivergence(m) {
+		return
+	}
 	usage := r.host.refreshUsage()
 	if usage.Queued > maxBacklogSize || r.getApplyBacklog() > maxBacklogSize {
 		return

@@ -65,6 +65,7 @@ type replica struct {
 	refusal       payloadRefusal
 	// upToDateTime is when an append last reached the commit index of its leader, or 0.
 	upToDateTime time.Duration
+	divergence   divergenceState
 	applyQueue   []*raftpb.Message
 	// applyQueueTick is when the first message of applyQueue was added.
 	applyQueueTick int64
