@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
@@ -21,8 +22,8 @@ import (
 const (
 	// maxFlushedPurgeCount is the number of purges for which a node remembers that it has stored its records.
 	maxFlushedPurgeCount = 64
-	// maxCheckedNameCount bounds the names whose liveness a redaction remembers.
-	maxCheckedNameCount = 1 << 14
+	// From maxCheckedNameCount names on, a redaction forgets their liveness. It checks nameCheckConcurrency at a time.
+	maxCheckedNameCount, nameCheckConcurrency = 1 << 14, 32
 )
 
 func (w *Writer) serveFlushForPurge(_ string, id protocol.RequestID) (struct{}, error) {
@@ -64,6 +65,7 @@ func (w *Writer) FlushForPurge(id protocol.RequestID) (pending []clustermap.Node
 
 // redaction is the state of one Redact.
 type redaction struct {
+	scheduler    sched.Scheduler
 	client       *client.Client
 	request      *protocol.PurgeRequest
 	holds        *clustermap.LegalHolds
@@ -82,7 +84,7 @@ func (w *Writer) Redact(keys tile.Range, request *protocol.PurgeRequest) error {
 	if err != nil {
 		return err
 	}
-	current := &redaction{client: w.Client, request: request, holds: clusterMap.LegalHolds, isDeadByName: map[string]bool{}}
+	current := &redaction{scheduler: w.Scheduler, client: w.Client, request: request, holds: clusterMap.LegalHolds, isDeadByName: map[string]bool{}}
 	for _, day := range days {
 		if start := tile.NewRoutingKey(tile.AuditBucket, day); tile.GetPrefixEnd(start) <= keys.Start || keys.End != "" && keys.End <= start {
 			continue
@@ -96,6 +98,9 @@ func (w *Writer) Redact(keys tile.Range, request *protocol.PurgeRequest) error {
 }
 
 func (r *redaction) rewriteBatches(batches []client.Result) error {
+	if err := r.checkNames(batches); err != nil {
+		return err
+	}
 	var rewritten []client.Tile
 	for _, batch := range batches {
 		if errors.Is(batch.Err, client.ErrLost) {
@@ -121,25 +126,49 @@ func (r *redaction) rewriteBatches(batches []client.Result) error {
 	return nil
 }
 
-func (r *redaction) isErasable(prefix, name string) (bool, error) {
-	if r.request.IsWholeName && !tile.Scope(prefix).Contains(name) || r.holds.FindOverlap(r.request.Bucket, name) != nil {
-		return false, nil
-	}
-	return r.isDead(name)
+// isSelected reports whether the purge of prefix erases name if that has no live tile.
+func (r *redaction) isSelected(prefix, name string) bool {
+	return (!r.request.IsWholeName || tile.Scope(prefix).Contains(name)) && r.holds.FindOverlap(r.request.Bucket, name) == nil
 }
 
-// isDead reports whether no key starts with name.
-func (r *redaction) isDead(name string) (bool, error) {
-	if isDead, isChecked := r.isDeadByName[name]; isChecked {
-		return isDead, nil
-	}
-	page, err := r.client.List(context.Background(), r.request.Bucket, client.ListOptions{Prefix: name, Limit: 1})
-	if err != nil {
-		return false, err
-	}
+func (r *redaction) isErasable(prefix, name string) (bool, error) {
+	return r.isSelected(prefix, name) && r.isDeadByName[name], nil
+}
+
+// checkNames adds the selected names of batches to isDeadByName. A name is dead if no key starts with it.
+func (r *redaction) checkNames(batches []client.Result) error {
 	if len(r.isDeadByName) >= maxCheckedNameCount {
 		clear(r.isDeadByName)
 	}
-	r.isDeadByName[name] = len(page.Tiles) == 0
-	return len(page.Tiles) == 0, nil
+	var names []string
+	collectName := func(prefix, name string) (bool, error) {
+		if _, isChecked := r.isDeadByName[name]; !isChecked && r.isSelected(prefix, name) {
+			names, r.isDeadByName[name] = append(names, name), false
+		}
+		return false, nil
+	}
+	for _, batch := range batches {
+		// rewriteBatches reports a batch that cannot be read or decoded.
+		if batch.Err == nil {
+			_, _ = audit.RedactBatch(batch.Data, r.request.Bucket, r.request.Prefixes, collectName)
+		}
+	}
+	isDead := make([]bool, len(names))
+	var failure atomic.Pointer[error]
+	sched.RunLimited(r.scheduler, len(names), nameCheckConcurrency, func(index int) {
+		if failure.Load() != nil {
+			return
+		}
+		page, err := r.client.List(context.Background(), r.request.Bucket, client.ListOptions{Prefix: names[index], Limit: 1})
+		if isDead[index] = len(page.Tiles) == 0; err != nil {
+			failure.Store(&err)
+		}
+	})
+	if err := failure.Load(); err != nil {
+		return *err
+	}
+	for index, name := range names {
+		r.isDeadByName[name] = isDead[index]
+	}
+	return nil
 }
