@@ -52,6 +52,11 @@ func (s *survey) describeSearchRemedy(unlisted []clustermap.NodeID) string {
 			running = append(running, id)
 		}
 	}
+	return formatSearchSteps(stopped, running)
+}
+
+// formatSearchSteps says how the unsearched capacity disks of stopped and of running nodes return.
+func formatSearchSteps(stopped, running []clustermap.NodeID) string {
 	var steps []string
 	if len(stopped) > 0 {
 		steps = append(steps, fmt.Sprintf("start the nodes %v with their capacity disks", stopped))

@@ -66,7 +66,7 @@ func (c *Command) readStoredMap(finder checkpoint.Finder, probes []control.NodeP
 	case content == nil && setAside != nil && 2*holderCount > max(countMembers(setAside.GetMap()), len(probes)):
 		return setAside, inventory, nil // Every running node receives each version. A minority may have been stopped for long.
 	case content == nil:
-		return nil, nil, fmt.Errorf("the capacity disks of the %d nodes that answer have no readable checkpoint of the cluster map; start all nodes, and list all of them in --nodes", len(probes))
+		return nil, nil, newUnreadableMapError(inventory)
 	}
 	imported, err := control.ImportMap(content, locations)
 	if err != nil {
@@ -75,6 +75,20 @@ func (c *Command) readStoredMap(finder checkpoint.Finder, probes []control.NodeP
 	imported = selectNewerMap(imported, setAside)
 	imported.Time = exportedAt
 	return imported, inventory, nil
+}
+
+func newUnreadableMapError(inventory *checkpoint.Inventory) error {
+	var unsearched []clustermap.NodeID
+	for _, listing := range inventory.Listings {
+		if listing.HasFailedDisk && listing.NodeID != 0 {
+			unsearched = append(unsearched, listing.NodeID)
+		}
+	}
+	steps := "start all nodes, and list all of them in --nodes"
+	if slices.Sort(unsearched); len(unsearched) > 0 {
+		steps = formatSearchSteps(nil, unsearched) + ", " + steps
+	}
+	return fmt.Errorf("the capacity disks of the %d nodes that answer have no readable checkpoint of the cluster map; %s", len(inventory.Listings), steps)
 }
 
 // recoverCluster is Recover for a cluster whose nodes are all empty.

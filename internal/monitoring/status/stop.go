@@ -98,7 +98,7 @@ func selectNodes(current *clustermap.Map, ids []clustermap.NodeID, racks []strin
 func (v *view) checkStop(summary *Status, stopped []clustermap.NodeID) (int, error) {
 	// Shards judge their stripes by the cluster map, which may not show a new failure yet. A full
 	// cluster takes no write either way, and must still allow an upgrade.
-	if !summary.IsFullyRedundant || summary.Health != HealthOK && summary.FullShardCount == 0 {
+	if !summary.IsFullyRedundant || !summary.IsOKExceptForLostTiles() && summary.FullShardCount == 0 {
 		return 0, summary.explainHealth()
 	}
 	for _, report := range v.nodes {

@@ -45,6 +45,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	summary.checkNodes(v)
 	summary.checkFullSSDs(v)
 	summary.IsFullyRedundant = summary.Health == HealthOK
+	summary.checkLostTiles()
 	summary.checkRefusals()
 	summary.checkLeases(v)
 	summary.SurvivesRackLoss = summary.IsFullyRedundant && len(summary.listNodeIDs((*Node).hasDataAndFullSSD)) == 0 && v.survivesRackLoss() && v.survivesFutureRackLoss(summary)
@@ -158,6 +159,18 @@ func (s *Status) countReplicas(placement, voters []clustermap.NodeID) {
 	}
 }
 
+// checkLostTiles follows the checks of redundancy, because no repair ends a loss, and maintenance must go on.
+func (s *Status) checkLostTiles() {
+	if s.LostTileCount > 0 {
+		s.lowerHealth(HealthDegraded, "a forced recovery has lost the content of %d tiles; `stripeseal unreadable` lists them", s.LostTileCount)
+	}
+}
+
+// IsOKExceptForLostTiles reports whether the health is HealthOK, or is lowered by checkLostTiles alone.
+func (s *Status) IsOKExceptForLostTiles() bool {
+	return s.Health == HealthOK || s.IsFullyRedundant && s.LostTileCount > 0 && len(s.Problems) == 1
+}
+
 func (s *Status) addReport(report leaderReport) {
 	s.getNode(report.leader).LeaderCount++
 	for id, count := range report.DrainingChunkCount {
@@ -169,6 +182,7 @@ func (s *Status) addReport(report leaderReport) {
 	s.LogicalBytesWritten += report.LogicalBytesWritten
 	s.LogicalBytesSealed += report.LogicalBytesSealed
 	s.TileCount += report.TileCount
+	s.LostTileCount += report.LostTileCount
 	s.SlideIndexTileCount += report.SlideIndexTileCount
 	s.LiveBytes += report.LiveBytes - report.RetainedBytes
 	s.RetainedTileCount, s.RetainedBytes = s.RetainedTileCount+report.RetainedTileCount, s.RetainedBytes+report.RetainedBytes

@@ -32,6 +32,8 @@ type Report struct {
 	Placement *PlacementReport `json:"placement,omitempty"`
 	// IsFull reports that puts are refused, because the capacity disks take no further stripe.
 	IsFull bool `json:"is_full,omitempty"`
+	// LostTileCount is the live tiles and pieces whose staged content a forced recovery has lost.
+	LostTileCount int64 `json:"lost_tile_count,omitempty"`
 
 	// Range is nil in the report of an earlier release. While IsHandingOff, the counts below include
 	// tiles outside it, which a split has given to other shards.
@@ -115,6 +117,9 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 		report.SlideRecordCount = &slides.SlideCount
 	}
 	report.RetainedTileCount, report.RetainedBytes = j.state.GetTotals().Versions.TileCount, j.state.GetTotals().Versions.Bytes
+	// A recovered shard may have lost tiles that are not counted yet.
+	report.LostTileCount = j.state.CountLostTiles()
+	report.IsFullyRedundant = report.IsFullyRedundant && (j.state.IsUsageComplete() || clustermap.GetGeneration(j.term.Number) == 0)
 	report.SlideIndexTileCount = j.state.GetTotals().CountLiveIndexedTiles()
 	report.RebalanceRemainingBytes = j.Rebalancer.getRemainingBytes(clusterMap.Settings.Rebalance)
 	if j.state.GetTotals().PinnedBytes > 0 {

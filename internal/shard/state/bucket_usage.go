@@ -9,6 +9,7 @@ import (
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/kv"
@@ -21,7 +22,8 @@ const (
 	countSliceSize = 1024
 	// The last byte of the header, if the counters of pieces have records. Version 3 could store too low a usage.
 	usageOfVersion3 = 1
-	usageOfLevel4   = 2
+	// Only with usageWithLostCounts do the records have BucketUsage.LostCount. It needs feature level 4.
+	usageWithLostCounts = 3
 )
 
 // BucketUsage is the objects of one bucket in one shard. A large object counts in the shard of its key.
@@ -32,6 +34,8 @@ type BucketUsage struct {
 	TileCount, Bytes, StagedBytes int64
 	// RetainedCount and RetainedBytes are the retained tiles. The contents of a large one are among the pieces.
 	RetainedCount, RetainedBytes int64
+	// LostCount is the part of TileCount for which tileindex.Entry.IsLost is true.
+	LostCount int64
 }
 
 // usageTable is the usage of the keys that are counted.
@@ -47,6 +51,8 @@ type usageTable struct {
 	hasStaleRecords bool
 	// storesPieces means that the counters of pieces have records, which needs feature level 3.
 	storesPieces bool
+	// storesLostCounts means that the header has usageWithLostCounts.
+	storesLostCounts bool
 }
 
 type bucketCounter struct {
@@ -60,6 +66,8 @@ func (t *usageTable) addEntry(key tile.RoutingKey, entry *tileindex.Entry, sign 
 	added := BucketUsage{TileCount: sign, Bytes: sign * int64(entry.Info.GetObjectSize())}
 	if entry.Location.IsStaged() {
 		added.StagedBytes = sign * int64(entry.Info.Size)
+	} else if entry.IsLost() {
+		added.LostCount = sign
 	}
 	bucket, _ := key.Split()
 	t.addUsage(bucket, added)
@@ -97,6 +105,8 @@ func (t *usageTable) addUsage(bucket string, added BucketUsage) {
 	counter.StagedBytes += added.StagedBytes
 	counter.RetainedCount += added.RetainedCount
 	counter.RetainedBytes += added.RetainedBytes
+	// The stored usage of a split's child may be from before the lost tiles were counted.
+	counter.LostCount = max(counter.LostCount+added.LostCount, 0)
 	t.markChanged(counter)
 }
 
@@ -140,8 +150,8 @@ func (c *applyContext) storeBucketUsage() {
 		usage.hasStaleRecords = false
 		c.batch.DeleteSpan(c.getUsageSpan())
 	}
-	if c.hasLevel3 && !usage.storesPieces {
-		usage.storesPieces = true
+	if c.hasLevel3 && !usage.storesPieces || c.hasLevel4 && !usage.storesLostCounts {
+		usage.storesPieces, usage.storesLostCounts = true, c.hasLevel4
 		for _, name := range slices.Sorted(maps.Keys(usage.buckets)) {
 			usage.markChanged(usage.buckets[name])
 		}
@@ -158,16 +168,20 @@ func (c *applyContext) storeBucketUsage() {
 		}
 		c.buffer = wire.AppendUvarint(append(c.buffer[:0], codec.RecordVersion1), counter.TileCount)
 		c.buffer = wire.AppendUvarint(wire.AppendUvarint(c.buffer, counter.Bytes), counter.StagedBytes)
-		if counter.RetainedCount != 0 {
+		hasLostCount := usage.storesLostCounts && counter.LostCount != 0
+		if counter.RetainedCount != 0 || hasLostCount {
 			c.buffer = wire.AppendUvarint(wire.AppendUvarint(c.buffer, counter.RetainedCount), counter.RetainedBytes)
+		}
+		if hasLostCount {
+			c.buffer = wire.AppendUvarint(c.buffer, counter.LostCount)
 		}
 		c.batch.Set(key, c.buffer)
 	}
 	usage.changed = usage.changed[:0]
 	// The cursor is a tile's key, which a purge must erase. So a restart repeats an incomplete count.
 	c.buffer = c.totals.appendUsageStamp(wire.AppendBool(append(c.buffer[:0], codec.RecordVersion1), usage.isComplete))
-	if c.hasLevel4 {
-		c.buffer = append(c.buffer, usageOfLevel4)
+	if usage.storesLostCounts {
+		c.buffer = append(c.buffer, usageWithLostCounts)
 	} else if usage.storesPieces {
 		c.buffer = append(c.buffer, usageOfVersion3)
 	}
@@ -195,18 +209,22 @@ func (m *Machine) loadBucketUsage() error {
 				wasComplete := reader.Bool()
 				rest, isCurrent := bytes.CutPrefix(reader.Rest(), m.totals.appendUsageStamp(nil))
 				m.usage.isComplete, m.usage.storesPieces = wasComplete && isCurrent, len(rest) > 0
-				mayBeTooLow = bytes.Equal(rest, []byte{usageOfVersion3})
+				mayBeTooLow, m.usage.storesLostCounts = bytes.Equal(rest, []byte{usageOfVersion3}), bytes.Equal(rest, []byte{usageWithLostCounts})
 				return
 			}
 			stored := BucketUsage{TileCount: int64(reader.Uvarint()), Bytes: int64(reader.Uvarint()), StagedBytes: int64(reader.Uvarint())}
 			if reader.Len() > 0 {
 				stored.RetainedCount, stored.RetainedBytes = int64(reader.Uvarint()), int64(reader.Uvarint())
 			}
+			if reader.Len() > 0 {
+				stored.LostCount = int64(reader.Uvarint())
+			}
 			m.usage.buckets[name] = &bucketCounter{BucketUsage: stored, name: name}
 			m.usage.countObjects(name, stored.TileCount)
 		})
 	}
-	if !m.usage.isComplete || !m.usage.storesPieces && m.mayHaveLargeObjects() || mayBeTooLow && m.usage.sumBytes() != m.totals.LiveBytes {
+	if !m.usage.isComplete || !m.usage.storesPieces && m.mayHaveLargeObjects() || mayBeTooLow && m.usage.sumBytes() != m.totals.LiveBytes ||
+		!m.usage.storesLostCounts && clustermap.GetGeneration(m.totals.position.Term) > 0 {
 		m.usage = usageTable{buckets: map[string]*bucketCounter{}, isComplete: m.totals.TileCount == 0, hasStaleRecords: hasRecord}
 	}
 	return errors.Join(err, iterator.Close())
@@ -284,4 +302,14 @@ func (v View) GetObjectCount() int64 {
 		return v.machine.totals.TileCount - v.machine.totals.Versions.Count
 	}
 	return v.machine.usage.objectCount
+}
+
+// CountLostTiles sums BucketUsage.LostCount, without the audit log, whose lost batches nobody can write again. It needs the lock.
+func (v View) CountLostTiles() (count int64) {
+	for name, counter := range v.machine.usage.buckets {
+		if name != tile.AuditBucket {
+			count += counter.LostCount
+		}
+	}
+	return count
 }

@@ -184,10 +184,10 @@ func (c *Cluster) WaitForStatus(description string, timeout time.Duration, condi
 	}
 }
 
-// WaitUntilHealthy waits for full redundancy.
+// WaitUntilHealthy waits for full redundancy. It accepts tiles that a forced recovery has lost.
 func (c *Cluster) WaitUntilHealthy() *status.Status {
 	c.T.Helper()
-	return c.WaitForStatus("health ok", 2*time.Minute, func(current *status.Status) bool { return current.Health == status.HealthOK })
+	return c.WaitForStatus("health ok", 2*time.Minute, (*status.Status).IsOKExceptForLostTiles)
 }
 
 // Administer sends an admin request.

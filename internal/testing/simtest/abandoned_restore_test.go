@@ -36,6 +36,30 @@ func TestAbandonedRestoreDoesNotDisturbTheNextOne(t *testing.T) {
 	})
 }
 
+// The first restore has read that the key is absent, and waits for a listing table. The second then moves the key's content out of its version.
+func TestConcurrentRestoreMakesNoTileSeemLost(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		h.putSmallTiles("_deleted", 1)
+		intact, key := h.getLastSnapshot(), h.name+"_files/0/0_deleted"
+		h.deleteKeys(background, []string{key})
+		h.putIndexedSlide(200)
+		h.restartWithClockOffset(0) // That empties the caches.
+		for _, machine := range h.Machines {
+			for _, disk := range machine.CapacityDisks {
+				disk.InjectDelay(300 * time.Millisecond)
+			}
+		}
+		h.Main.Go(func() {
+			h.Sleep(50 * time.Millisecond)
+			h.Require(getError(h.sender.client.Restore(background, undeleteBucket, client.Selection{Prefix: key}, intact.takenAt)))
+		})
+		counts, err := h.sender.client.PlanRestore(background, undeleteBucket, client.Selection{Prefix: h.name}, intact.takenAt, func(client.RestoreChange) {})
+		if expected := (client.RestoreCounts{DeletedCount: 201}); err != nil || counts != expected {
+			h.Fatalf("the plan has the counts %+v and the error %v, expected %+v", counts, err, expected)
+		}
+	})
+}
+
 // delayedRestores delivers each request of a restore after delay, even if its context has ended.
 type delayedRestores struct {
 	rpc.Transport

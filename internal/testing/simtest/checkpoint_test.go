@@ -29,7 +29,7 @@ func (s *recoveryScenario) waitForCheckpoints() *status.Status {
 	s.T.Helper()
 	s.Sleep(checkpointTime)
 	return s.WaitForStatus("current checkpoints", checkpoint.MaxDelay+checkpointTime, func(current *status.Status) bool {
-		return current.Health == status.HealthOK && current.CheckpointLagSeconds == 0
+		return current.IsOKExceptForLostTiles() && current.CheckpointLagSeconds == 0
 	})
 }
 

@@ -187,12 +187,21 @@ func (s *recoveryScenario) requireListed() []string {
 	return listed
 }
 
+// requireLostCount also requires that the health is ok exactly if expected is 0.
+func (s *recoveryScenario) requireLostCount(expected int) {
+	s.T.Helper()
+	s.WaitForStatus(fmt.Sprint(expected, " lost tiles"), time.Minute, func(current *status.Status) bool {
+		return current.IsOKExceptForLostTiles() && current.LostTileCount == int64(expected) && (current.Health == status.HealthOK) == (expected == 0)
+	})
+}
+
 // verifyRecovered requires that at most stagedBytes are unreadable. It replaces two thirds of those tiles, and
 // requires that seals continue, and that all other tiles survive two more failures.
 func (s *recoveryScenario) verifyRecovered(stagedBytes int64) {
 	s.T.Helper()
 	s.WaitUntilHealthy()
 	unreadable := s.requireListed()
+	s.requireLostCount(len(unreadable))
 	var lostBytes int64
 	for index, key := range unreadable {
 		if strings.HasPrefix(key, "old-") {
@@ -208,11 +217,12 @@ func (s *recoveryScenario) verifyRecovered(stagedBytes int64) {
 	if lostBytes > stagedBytes {
 		s.Fatalf("%d bytes of tiles are lost, but only %d were staged", lostBytes, stagedBytes)
 	}
+	s.requireLostCount(len(unreadable) / 3)
 	before := s.GetStatus()
 	s.writeSlides("new")
 	s.WaitForStatus("new seals", time.Minute, func(current *status.Status) bool {
 		// The count of segments need not grow, because those that the replaced tiles have emptied are freed meanwhile.
-		return current.Health == status.HealthOK && before.HasLogicalTotals && current.LogicalBytesSealed > before.LogicalBytesSealed
+		return current.IsOKExceptForLostTiles() && before.HasLogicalTotals && current.LogicalBytesSealed > before.LogicalBytesSealed
 	})
 	s.runRecovery(true, "Every group has a quorum")
 	for _, machine := range s.chooseMembers(1, 2) {

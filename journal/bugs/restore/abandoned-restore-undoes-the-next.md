@@ -7,4 +7,4 @@
 - **Fix:** a slice claims its selection when it is accepted, or when it has found nothing to change. That makes the earlier fences of overlapping restores to other times stale. A key that would be reported as lost or unknown must be unchanged since the fence.
 - **Rejected:** claiming at the start of a slice, with which two running restores refuse each other for good. Checking the fence of every unchanged key, with which one busy key slows a dry run to one key in five requests.
 - **Cost:** of two concurrent restores of the same keys to different times, one repeats its slices, and can time out. Claims are only in the leader's memory, since a new term accepts no earlier fence.
-- **Test:** `TestAbandonedRestoreDoesNotDisturbTheNextOne` fails without the claims. The false losses were checked only by the tester's script, which had no violation in two runs with 615 abandoned restores.
+- **Test:** `TestAbandonedRestoreDoesNotDisturbTheNextOne` fails without the claims. `TestConcurrentRestoreMakesNoTileSeemLost` counts a false loss without the check of the fence.
