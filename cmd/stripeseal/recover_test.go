@@ -82,7 +82,12 @@ func (c *recordedCluster) startNodes(count int) {
 // verifyTiles requires right answers, and errors for exactly the listed tiles. It returns their size.
 func (c *recordedCluster) verifyTiles() (lostBytes int64) {
 	t := c.t
-	clustertest.WaitForHealth(t, c.Cluster, status.HealthOK, time.Minute)
+	var recovered *status.Status
+	waitUntil(t, "no problem but lost tiles", func() bool {
+		current, err := c.GetStatus(t.Context())
+		recovered = current
+		return err == nil && current.IsOKExceptForLostTiles()
+	})
 	var unreadable []string
 	keys := slices.Sorted(maps.Keys(c.contents))
 	for index, result := range c.client.GetBatch(t.Context(), "slides", keys) {
@@ -99,11 +104,15 @@ func (c *recordedCluster) verifyTiles() (lostBytes int64) {
 	if strings.Count(listing, `"slide-`) != len(unreadable) || slices.ContainsFunc(unreadable, isUnlisted) {
 		t.Fatalf("the unreadable tiles are %q, but the listing is:\n%s", unreadable, listing)
 	}
+	if len(unreadable) > 0 && recovered.Health == status.HealthOK {
+		t.Fatalf("the health is ok, although the tiles %q are unreadable", unreadable)
+	}
 	for _, key := range unreadable {
 		_, err := c.client.Put(t.Context(), "slides", client.Tile{Key: key, Data: c.contents[key]})
 		requireNoError(t, err)
 	}
 	requireSubstring(t, requireSuccess(t, "unreadable", "--dir", c.directory), "No tile is known to be unreadable")
+	clustertest.WaitForHealth(t, c.Cluster, status.HealthOK, time.Minute)
 	requireSuccess(t, "credential", "list", "--dir", c.directory)
 	return lostBytes
 }

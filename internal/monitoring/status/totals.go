@@ -36,7 +36,7 @@ func (k KnownTotals) listUnknownFields() (names []string) {
 		names = append(names, "slide_index_tile_count",
 			"tile_count", "live_bytes", "dead_bytes", "staged_bytes", "segment_count", "degraded_segment_count",
 			"stored_bytes", "padding_bytes", "compaction_budget_bytes", "reclaim_backlog_bytes", "degraded_checkpoint_stripe_count",
-			"retained_tile_count", "retained_bytes", "checkpoint_bytes", "checkpoint_lag_seconds", "overdue_reclaim_bytes")
+			"lost_tile_count", "retained_tile_count", "retained_bytes", "checkpoint_bytes", "checkpoint_lag_seconds", "overdue_reclaim_bytes")
 	}
 	if !k.HasDeviceTotals {
 		names = append(names, "capacity_bytes_written", "capacity_bytes_read", "ssd_bytes_written", "ssd_bytes_read")

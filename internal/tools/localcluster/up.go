@@ -173,7 +173,7 @@ func (s *startup) waitUntilServing(ctx context.Context) error {
 		}
 		isServing, isExpired := current.IsServing(), time.Now().After(deadline)
 		switch {
-		case current.Health == status.HealthOK || (isServing && isExpired):
+		case current.IsOKExceptForLostTiles() || (isServing && isExpired):
 			return nil
 		case isExpired && time.Since(deadline) > redundancyTimeout:
 			return fmt.Errorf("the cluster does not serve: %s; see the logs in %s/logs", strings.Join(current.Problems, "; "), s.cluster.Options.Directory)
