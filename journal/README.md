@@ -537,6 +537,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Four wrong outcomes of a purge](bugs/purge/purge-reports-wrong-outcome.md)
 - [A purge exited with 0 although it had erased nothing](bugs/purge/purge-succeeds-without-erasing.md)
 - [Nodes wrote a purged key to the journals again](bugs/purge/purged-key-returns-to-journals.md)
+- [`purge --all` checked the audit log's names one at a time](bugs/purge/redaction-lists-names-in-turn.md)
 - [An administrator of `study-1` could not purge `study-1`](bugs/purge/scoped-admin-cannot-purge-own-name.md)
 
 ### python
@@ -612,7 +613,9 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The search after a recovery skipped a stripe of which the log had only the first moves](bugs/recovery/adoption-skips-partly-committed-stripe.md)
 - [A recovery from a stale survivor lost compacted tiles with partial keys](bugs/recovery/adoption-with-partial-keys.md)
 - [A shard with large records never got a checkpoint](bugs/recovery/budget-starves-checkpoints.md)
+- [A replica with a lost committed entry kept its shard degraded](bugs/recovery/diverged-replica-never-catches-up.md)
 - [Two replaced SSDs got only some staged tiles back](bugs/recovery/full-journals-restore-whole-payloads.md)
+- [`health` was `ok` beside the tiles that a recovery had lost (K23)](bugs/recovery/health-ok-beside-lost-tiles.md)
 - [A map above one log entry blocked recovery](bugs/recovery/large-map-blocks-recovery.md)
 - [What a recovery left behind](bugs/recovery/lost-uploads-and-audit-gap.md)
 - [A parent freed sealed tiles of a child that was restored from its checkpoint](bugs/recovery/parent-frees-segments-of-restored-child.md)
@@ -649,6 +652,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A restore of unreadable tiles undoes their newer attributes](bugs/recovery/restore-reverts-attributes.md)
 - [A lost piece of a retained object kept its neighbours without redundancy](bugs/recovery/retained-piece-blocks-salvage.md)
 - [The salvage of a broken stripe never finished on a full cluster](bugs/recovery/salvage-needs-capacity.md)
+- [A split or a put during `recover` left tiles out of all listings](bugs/recovery/split-during-recovery-hides-tiles.md)
 - [A recovery from a stopped survivor lost the tiles that were compacted after it stopped](bugs/recovery/stale-survivor-loses-compacted-tiles.md)
 - [Listings failed after a recovery has undone the delete of an indexed slide](bugs/recovery/undone-delete-fails-listings.md)
 - [The health stays `unavailable` after a recovery has undone deletes](bugs/recovery/undone-deletes-keep-health-unavailable.md)
@@ -677,6 +681,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A restore completed a slide that another writer had changed meanwhile](bugs/restore/restore-completed-a-concurrent-write.md)
 - [Retained tiles outlasted their period](bugs/restore/retained-tiles-outlast-their-period.md)
 - [A second restore left a slide incomplete](bugs/restore/second-restore-left-a-slide-incomplete.md)
+- [Three wrong clocks misdate changes (open; no fix is possible)](bugs/restore/three-wrong-clocks.md)
 - [Two wrong clocks misdated changes](bugs/restore/two-wrong-clocks.md)
 - [A restore included a write that no read had seen yet](bugs/restore/write-dated-before-its-commit.md)
 
