@@ -15,6 +15,7 @@ import pytest
 import zarr
 from conftest import Cluster
 from distributed import Client as DaskClient
+from distributed import get_worker, worker_client
 from proxy import Exchange, run_proxy
 from test_zarr_failed_calls import create_array
 from zarr.core.buffer.cpu import Buffer
@@ -123,6 +124,14 @@ WRITE_TASKS: dict[str, Callable[..., Any]] = {
 }
 
 
+def delay_next_message(dask_client: Any, delay_seconds: float) -> None:
+    """A client's stream waits for its interval after each batch of messages."""
+    stream = dask_client.scheduler_comm
+    batch_count, stream.interval = stream.batch_count, delay_seconds
+    dask_client._send_to_scheduler({"op": "heartbeat-client"})
+    wait_until(lambda: stream.batch_count > batch_count)
+
+
 @pytest.mark.parametrize("task_name", WRITE_TASKS)
 @pytest.mark.parametrize("withdrawal", ["none", "cancel", "release", "remove_worker"])
 def test_task_writes_only_until_it_is_withdrawn(
@@ -133,10 +142,9 @@ def test_task_writes_only_until_it_is_withdrawn(
     scheduler = dask_client.cluster.scheduler
     future = dask_client.submit(WRITE_TASKS[task_name], array, key="write")
     assert started.wait(60)
-    task, dask_client.scheduler_comm.interval = worker.state.tasks["write"], 0.3
+    task = worker.state.tasks["write"]
     with mock.patch.dict(worker.stream_handlers, {"free-keys": lambda **_: None}):
-        dask_client.log_event("test", "The next message waits for the interval.")
-        time.sleep(0.05)
+        delay_next_message(dask_client, 0.3)
         if withdrawal == "remove_worker":
             # To the worker, this is a partition: its streams stay open, and its heartbeats get no answer.
             dask_client.sync(disconnect_worker, scheduler, worker)
@@ -146,6 +154,27 @@ def test_task_writes_only_until_it_is_withdrawn(
         resumed.set()
         wait_until(lambda: task.state != "executing")
     assert np.array_equal(array[:2], [2, 2]) == (withdrawal != "none")
+
+
+def withdraw_task_and_write(array: "zarr.Array[Any]", withdrawal: str) -> None:
+    with worker_client() as dask_client:
+        future = dask_client.submit(write_after_resume, array, key="write")
+        assert started.wait(60)
+        task = get_worker().state.tasks["write"]
+        delay_next_message(dask_client, 1)
+        getattr(future, withdrawal)()
+        array[:] = 2
+        resumed.set()
+        wait_until(lambda: task.state not in ("executing", "cancelled"))
+
+
+@pytest.mark.parametrize("withdrawal", ["cancel", "release"])
+def test_task_that_a_task_has_withdrawn_does_not_undo_later_write(
+    client: Client, dask_client: Any, withdrawal: str
+) -> None:
+    array = create_array(client)
+    dask_client.submit(withdraw_task_and_write, array, withdrawal).result(60)
+    np.testing.assert_array_equal(array[:], 2)
 
 
 async def disconnect_worker(scheduler: Any, worker: Any) -> None:

@@ -464,13 +464,30 @@ def test_set_epoch_after_prefetch_is_refused(dataset: ShuffledTiles, tmp_path: P
     assert resumed.batches == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
-def test_run_that_resumes_from_last_step_of_epoch_follows_set_epoch(dataset: ShuffledTiles, tmp_path: Path) -> None:
-    """Lightning skips the hook that calls set_epoch."""
-    original, resumed = (EpochSettingModule(partial(list_loader, dataset)) for _ in range(2))
-    create_trainer(tmp_path, 1).fit(original)
-    create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "step=5.ckpt")
-    assert resumed.batches == original.batches[5:]
+class NextEpochSettingModule(CombinedModule):
+    def on_train_epoch_end(self) -> None:
+        loaders: Any = self.trainer.train_dataloader
+        loaders[0].set_epoch(10 * (self.current_epoch + 1))
+
+
+@pytest.mark.parametrize(
+    ("module_type", "batch_limit"),
+    [
+        (EpochSettingModule, 5),
+        (EpochSettingModule, 3),
+        pytest.param(
+            NextEpochSettingModule, 5, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
+        ),
+    ],
+)
+def test_run_that_resumes_from_last_step_of_epoch_follows_set_epoch(
+    dataset: ShuffledTiles, tmp_path: Path, module_type: type[CombinedModule], batch_limit: int
+) -> None:
+    original, resumed = (module_type(partial(list_loader, dataset)) for _ in range(2))
+    create_trainer(tmp_path, 1, limit_train_batches=batch_limit).fit(original)
+    trainer = create_trainer(tmp_path / "resumed", limit_train_batches=batch_limit)
+    trainer.fit(resumed, ckpt_path=tmp_path / f"step={batch_limit}.ckpt")
+    assert resumed.batches == original.batches[batch_limit:]
 
 
 def list_loader(dataset: ShuffledTiles) -> Any:

@@ -21,15 +21,16 @@ _barriers: WeakKeyDictionary[Any, tuple[int, Any]] = WeakKeyDictionary()
 
 @dataclass(eq=False)
 class ClientGuard:
-    """The WriteGuard of a call outside any task."""
+    """The WriteGuard of a call outside any task, and a part of that of a call within one."""
 
     clients: list[Any]
     is_cancelled: Callable[[], bool]
+    is_wait_limited: bool = True
 
     def confirm_write(self, timeout: float) -> None:
         for client in self.clients:
             if client.status == "running":
-                function = partial(_flush_messages, client, timeout)
+                function = partial(_flush_messages, client, timeout if self.is_wait_limited else None)
                 run_in_loop(client.loop.asyncio_loop, function, self.is_cancelled, timeout)
 
 
@@ -51,7 +52,7 @@ def _is_inherited(client: Any) -> bool:
     return uuid.UUID(client.id[-36:]).clock_seq != os.getpid() % (1 << 14)
 
 
-async def _flush_messages(client: Any, timeout: float) -> None:
+async def _flush_messages(client: Any, timeout: float | None) -> None:
     """The scheduler handles a stream in order, and reports an unknown key as cancelled."""
     await asyncio.sleep(0)  # A client queues some messages through a further callback.
     if (stream := client.scheduler_comm) is None or client.status != "running":

@@ -51,6 +51,8 @@ class _TaskGuard:
         # A coroutine task can make a synchronous call. Its worker then has no contact with the scheduler.
         self._is_loop_blocked = is_blocking and get_running_loop() is worker.loop.asyncio_loop
         self._is_withdrawn = False
+        # A task can withdraw other tasks, as through distributed.worker_client.
+        self._client_guard = ClientGuard(list_clients(is_blocking), self._check_worker_state, is_wait_limited=False)
 
     @contextmanager
     def watch_task(self) -> Iterator[None]:
@@ -80,6 +82,8 @@ class _TaskGuard:
             return
         if not run_in_loop(self._worker.loop.asyncio_loop, self._is_task_assigned, self._check_worker_state, timeout):
             self._cancel_call()
+        else:
+            self._client_guard.confirm_write(timeout)
 
     def _check_worker_state(self) -> bool:
         """Cancel the call if the worker knows that the task is withdrawn. Return whether the call is cancelled."""

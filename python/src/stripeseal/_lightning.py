@@ -127,6 +127,13 @@ def _check_position_source(loader: TileLoader) -> None:
         )
 
 
+def _restore_epoch_start_hooks(fit_loop: Any) -> None:
+    """After a checkpoint of an epoch's last step, Lightning would start the next epoch without on_train_epoch_start."""
+    progress = fit_loop.epoch_progress.total
+    if fit_loop.restarted_mid_epoch and progress.completed == progress.started:
+        fit_loop.reset_restart_stage()
+
+
 @dataclass
 class _FetchQueue:
     """The positions of the batches that the training loop has fetched from `loader`, and not yet trained."""
@@ -229,6 +236,8 @@ class _TileLoaderCallback:
     def on_train_start(self, trainer: Any, _module: Any) -> None:
         self._attach_loaders(trainer)
         self._is_resuming = False
+        if self._queues:
+            _restore_epoch_start_hooks(trainer.fit_loop)
 
     def on_train_epoch_start(self, trainer: Any, _module: Any) -> None:
         self._attach_loaders(trainer)
