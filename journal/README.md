@@ -187,6 +187,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A presigned PUT did not verify `x-amz-content-sha256`](bugs/access/presigned-put-ignores-sha256.md)
 - [A Version 2 presigned URL read other objects](bugs/access/presigned-url-reads-archive.md)
 - [Records of uploads and self-copies evaded a quota](bugs/access/records-and-self-copies-evade-a-quota.md)
+- [The response of a scoped restore named a key outside the scope](bugs/access/restore-names-foreign-key.md)
 - [A revocation with an unknown outcome stored a secret key in the audit log](bugs/access/revoke-logs-secret-key.md)
 - [A revoked administrator could create a credential when a partition ended](bugs/access/revoked-administrator-acts-after-partition.md)
 - [A revoked administrator could start a forced recovery on nodes that were cut off](bugs/access/revoked-administrator-fences-majority.md)
@@ -563,6 +564,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A hook's sample of the validation loader changed later validations and predictions](bugs/python/lightning-sample-moves-validation-loader.md)
 - [Lightning repeated batches after a hook had read from the loader](bugs/python/lightning-second-iterator-repeats-batches.md)
 - [A limited Lightning run skipped validations](bugs/python/lightning-short-epoch-skips-validation.md)
+- [A Lightning run that resumed from an epoch's last step ignored `set_epoch`](bugs/python/lightning-skips-epoch-hooks.md)
 - [A wrapper that read a `TileLoader` in another thread moved its position past untrained batches](bugs/python/lightning-threaded-wrapper-skips-batches.md)
 - [An abandoned read iterator could deadlock its Python process](bugs/python/python-abandoned-iterator-deadlock.md)
 - [A conditional Python put got 412 after it was applied](bugs/python/python-applied-put-fails-condition.md)
@@ -588,6 +590,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Python's `upload` rejected NumPy bytes, and a bad tile hid an unknown outcome](bugs/python/python-upload-input-errors.md)
 - [Python upload set no Content-Type above 4 MiB](bugs/python/python-upload-omits-content-type.md)
 - [A request body had only 3 s to be sent](bugs/python/python-upload-send-timeout.md)
+- [A dask task that another task had withdrawn replaced that task's later put](bugs/python/task-withdraws-dask-task.md)
 - [A worker held over three times buffer_size](bugs/python/torch-buffer-exceeds-bound.md)
 - [A chained dataset repeated and omitted tiles](bugs/python/torch-chained-dataset-uses-stale-epoch.md)
 - [A pickled dataset repeated one partial epoch](bugs/python/torch-copied-dataset-ignores-epoch.md)
@@ -765,6 +768,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An import leaves out tiles under a legal hold (D8)](bugs/transfer/import-skips-held-tiles.md)
 - [An import stores a composite checksum as one of the content (D17)](bugs/transfer/import-stores-unverified-checksum.md)
 - [An import stores the temporary files of a killed export (D18)](bugs/transfer/killed-export-adds-keys.md)
+- [Long names stopped `upload` and Python's `delete_batch`, and `bench` ran out of files](bugs/transfer/long-names-exceed-request-limits.md)
 - [`export` and `import` failed on slow links](bugs/transfer/transfers-fail-on-slow-links.md)
 
 ### write-ordering

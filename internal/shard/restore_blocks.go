@@ -21,7 +21,8 @@ func (p *restorePlan) alignToBlocks(index tileindex.Index) error {
 	}
 	return index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
 		for block := range reader.VisitRetainedBlocks(tile.GetKeyRange(p.keys.End)) {
-			if block.FirstKey > p.keys.Start {
+			// A block with an unselected key does not become live whole, and the response must not name that key.
+			if isSelected, _ := p.selection.MatchRoutingKey(p.bucket, block.FirstKey); isSelected && block.FirstKey > p.keys.Start {
 				p.limitEnd(block.FirstKey)
 			}
 		}

@@ -93,13 +93,16 @@ func (s *selectionScan) visitKeys(findKey func(tile.Range) (tile.RoutingKey, boo
 			return
 		}
 		isSelected, next := s.selection.MatchRoutingKey(s.bucket, key)
-		if visitCount == selectionVisitCount || isSelected && !visit(key) {
+		switch isAtLimit := visitCount == selectionVisitCount; {
+		case isSelected && (isAtLimit || !visit(key)):
 			s.limitEnd(key)
 			return
-		}
-		if isSelected {
+		case isSelected:
 			next = tile.GetKeyRange(key).End
-		} else if next == "" {
+		case next == "":
+			return
+		case isAtLimit:
+			s.limitEnd(next) // The response has this end, and key may be outside the sender's scope.
 			return
 		}
 		rest.Start = next

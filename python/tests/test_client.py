@@ -161,3 +161,10 @@ def test_content_is_a_flat_array_of_bytes(client: Client) -> None:
     for content in (None, 3, "text", np.zeros((2, 2), np.uint8), np.zeros(2, np.float32)):
         with pytest.raises(TypeError, match="expected bytes"):
             client.put("other", cast(bytes, content))
+
+
+def test_delete_batch_of_keys_that_xml_lengthens(client: Client) -> None:
+    keys = [f"study/{number:04}" + "&" * 1000 for number in range(1000)]
+    client.upload(dict.fromkeys(keys, b"tile"))
+    client.delete_batch(keys)
+    assert list(client.list_keys()) == []

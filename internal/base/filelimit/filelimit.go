@@ -15,6 +15,8 @@ const (
 	// S3Connections applies separately to connections with and without an authenticated request. The
 	// former have a reserve of half as many.
 	S3Connections Share = 2
+	// BenchConnections is for a process that runs no node. The remainder lets it read the cluster's status.
+	BenchConnections Share = 12
 )
 
 // LimitCount returns count, or the share of the current RLIMIT_NOFILE if that is less.

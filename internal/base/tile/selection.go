@@ -30,7 +30,7 @@ func (s Selection) Expand() (keys, prefixes []string) {
 }
 
 // MatchRoutingKey reports whether key is that of a selected tile of bucket. If not, no key from it up to next is
-// selected either, and an empty next means that none follows.
+// selected either, and an empty next means that none follows. Of key, next has only the hash, so a caller may see it.
 func (s Selection) MatchRoutingKey(bucket string, key RoutingKey) (isSelected bool, next RoutingKey) {
 	start := key.GetHashPrefix() + RoutingKey(bucket+tileSeparator+s.Prefix)
 	switch {
@@ -41,10 +41,13 @@ func (s Selection) MatchRoutingKey(bucket string, key RoutingKey) (isSelected bo
 	case s.Contains(string(key[len(start)-len(s.Prefix):])):
 		return true, ""
 	}
-	if locality := key.GetLocality(); len(locality) > len(start) {
-		return false, GetPrefixEnd(locality)
+	base := start[:len(start)-len(s.Prefix)]
+	for _, name := range slices.Concat(s.Expand()) {
+		if next = base + RoutingKey(name); next > key {
+			return false, next
+		}
 	}
-	return false, GetKeyRange(key).End
+	return false, GetPrefixEnd(key.GetHashPrefix())
 }
 
 // ContainsPrefix reports whether every key that starts with prefix is selected.

@@ -57,6 +57,9 @@ const IfMatchRecord = "STRIPESEAL.if-match"
 // IfSlideVersionRecord is the PAX record with which a marker in a tar upload is stored only if its slide has the given version.
 const IfSlideVersionRecord = "STRIPESEAL.if-slide-version"
 
+// MaxKeyListSize limits the body of an S3 request that is a JSON array of keys. JSON can take 6 bytes for a byte of a key.
+const MaxKeyListSize = 16 << 20
+
 // MaxSlideStateCount limits the slides of one S3 request for their states.
 const MaxSlideStateCount = 1000
 

@@ -25,7 +25,7 @@ const (
 	gzipFormat          = "tar.gz"
 
 	maxKeyListCount = 100_000
-	maxKeyListSize  = 16 << 20
+	maxKeyListSize  = tile.MaxKeyListSize
 	// lookupCount is the number of keys of one HeadBatch.
 	lookupCount = 1024
 )

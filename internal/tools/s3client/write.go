@@ -69,6 +69,13 @@ func (b *Bucket) exchangeBodies(ctx context.Context, target *endpoint, method, q
 // CompareETags takes each key followed by an ETag, and returns one comparison for each key.
 func (b *Bucket) CompareETags(ctx context.Context, pairs []string) (comparisons []tile.Comparison, err error) {
 	request, _ := json.Marshal(pairs) // Strings can be encoded.
+	if middle := len(pairs) / 4 * 2; len(request) > tile.MaxKeyListSize && middle > 0 {
+		if comparisons, err = b.CompareETags(ctx, pairs[:middle]); err != nil {
+			return nil, err
+		}
+		rest, err := b.CompareETags(ctx, pairs[middle:])
+		return append(comparisons, rest...), err
+	}
 	body, err := sendRequest(ctx, b, func(target *endpoint) ([]byte, error) {
 		return b.exchangeBodies(ctx, target, http.MethodPost, "compare=", request)
 	})

@@ -47,7 +47,12 @@ func (s *slide) planMarkers() (unmarked []*file) {
 			selected.AddSlide(s.name)
 		}
 	}
-	for _, key := range slices.Concat(selected.ListMarkers()...) {
+	markerKeys := slices.Concat(selected.ListMarkers()...)
+	if index := slices.IndexFunc(markerKeys, func(key string) bool { return len(key) > tile.MaxKeyLength }); index >= 0 {
+		s.setError(fmt.Errorf("the marker %q has %d bytes; the limit is %d", markerKeys[index], len(markerKeys[index]), tile.MaxKeyLength))
+		return nil
+	}
+	for _, key := range markerKeys {
 		name, _ := tile.GetMarkedSlide(key)
 		byName[name] = &markedDirectory{name: name, marker: cmp.Or(files[key], &file{fileVersion: fileVersion{key: key}, slide: s})}
 		s.directories = append(s.directories, byName[name])

@@ -58,12 +58,19 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case query.Has("extract"):
 		archive := tar.NewReader(request.Body)
 		for header, err := archive.Next(); err == nil; header, err = archive.Next() {
+			if len(header.Name) > tile.MaxKeyLength {
+				writer.WriteHeader(http.StatusBadRequest)
+				return
+			}
 			content, _ := io.ReadAll(archive)
 			g.etags[header.Name] = computeETag(string(content))
 		}
 	case query.Has("compare"):
 		var pairs []string
-		_ = json.NewDecoder(request.Body).Decode(&pairs)
+		if json.NewDecoder(io.LimitReader(request.Body, tile.MaxKeyListSize)).Decode(&pairs) != nil {
+			writer.WriteHeader(http.StatusBadRequest)
+			return
+		}
 		comparisons := []tile.Comparison{}
 		for pair := range slices.Chunk(pairs, 2) {
 			comparison := tile.ComparisonDifferent

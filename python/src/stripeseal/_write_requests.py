@@ -14,6 +14,8 @@ from stripeseal._transport import Request, parse_xml
 from stripeseal._write import Failures, Mutation, Write
 
 _MAX_DELETE_KEY_COUNT = 1000
+# The gateway's 2 MiB for the document of a DeleteObjects, without the 64 KiB that cover its tags.
+_MAX_DELETE_KEYS_SIZE = (2 << 20) - (64 << 10)
 # The gateway verifies an archive of up to this size before it stores any tile.
 _MAX_ARCHIVE_SIZE = 32 << 20
 _MAX_MEMBER_SIZE = 4 << 20
@@ -62,14 +64,17 @@ def plan_upload(bucket: str, mutations: Iterable[Mutation]) -> Iterator[Write]:
 
 def plan_deletes(bucket: str, mutations: Iterable[Mutation]) -> Iterator[Write]:
     group: dict[str, Mutation] = {}
+    keys_size = 0
     for mutation in mutations:
-        if mutation.key.isprintable():
-            group[mutation.key] = mutation
-        else:  # XML cannot hold most control characters.
+        if not mutation.key.isprintable():  # XML cannot hold most control characters.
             yield Write(bucket, [mutation], lambda sent: Request("DELETE", get_tile_path(bucket, sent[0].key)))
-        if len(group) == _MAX_DELETE_KEY_COUNT:
+            continue
+        key_size = len(escape(mutation.key).encode())
+        if group and (len(group) == _MAX_DELETE_KEY_COUNT or keys_size + key_size > _MAX_DELETE_KEYS_SIZE):
             yield Write(bucket, list(group.values()), partial(_build_deletes, bucket), _parse_delete_failures)
-            group = {}
+            group, keys_size = {}, 0
+        group[mutation.key] = mutation
+        keys_size += key_size
     if group:
         yield Write(bucket, list(group.values()), partial(_build_deletes, bucket), _parse_delete_failures)
 

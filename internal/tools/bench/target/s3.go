@@ -17,6 +17,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/filelimit"
 	"stripeseal/internal/gateway/sigv4"
 )
 
@@ -86,6 +87,7 @@ func NewS3(config S3Config) (*S3, error) {
 	if config.RetryCount > 0 {
 		connectionCount = math.MaxInt // Independent callers share no pool that would limit a storm of retries.
 	}
+	connectionCount = min(connectionCount, max(filelimit.BenchConnections.LimitCount(math.MaxInt)/len(config.Endpoints), 1))
 	s.exchanges.New = func() any {
 		return &exchange{signer: sigv4.NewSigner(config.AccessKey, config.SecretKey, config.Region)}
 	}

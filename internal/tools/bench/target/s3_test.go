@@ -7,6 +7,7 @@ import (
 	"path"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -87,5 +88,19 @@ func TestS3DoesNotUseAConnectionThatClosedWhileIdle(t *testing.T) {
 	time.Sleep(idleCheckTime)
 	if err := putKey(t, store, "200"); err != nil || requestCount.Load() != 2 {
 		t.Errorf("error %v after %d requests; expected none after 2", err, requestCount.Load())
+	}
+}
+
+func TestS3ConnectionsLeaveFileDescriptors(t *testing.T) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		t.Fatal(err)
+	}
+	store, err := NewS3(S3Config{Endpoints: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, RetryCount: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := uint64(store.endpoints[0].client.MaxConns); count >= limit.Cur/2 {
+		t.Errorf("each of two endpoints may have %d connections, expected under half of the limit of %d open files", count, limit.Cur)
 	}
 }
