@@ -223,7 +223,7 @@ func (f *fetch) toleratesSlowNode(node *clustermap.Node, position int) bool {
 			avoidedCount++
 		}
 	}
-	return node.IsSlow() && avoidedCount > maxAvoidedChunkCount || f.priority != chunkstore.PriorityBackground && !isDemotionRare(f.clusterMap)
+	return node.IsSlow() && avoidedCount > maxAvoidedChunkCount || f.priority != chunkstore.PriorityBackground && !f.isDemotionRare()
 }
 
 // isImpossible reports whether a target has failed and cannot be decoded. If a chunk is missing, its

@@ -87,7 +87,7 @@ func (f *fetch) readChunk(position int) (data []byte, err error) {
 	if f.priority != chunkstore.PriorityBackground {
 		elapsed := s.Scheduler.Now() - startedAt
 		chunkLatencies[f.priority].Record(elapsed)
-		s.latencies.recordChunkRead(f.priority, elapsed)
+		s.latencies.recordChunkRead(f.priority, elapsed, node.HasSlowChunks())
 	}
 	if isRefused {
 		return nil, chunkstore.ErrBusy

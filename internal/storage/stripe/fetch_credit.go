@@ -41,13 +41,15 @@ func (f *fetch) isTargetStopped() bool {
 	return isDecisive && f.store.getUnresponsiveDuration(node) >= minSilence
 }
 
-// isDemotionRare reports whether so few live nodes have slow chunks that reads may treat them as failed.
-func isDemotionRare(clusterMap *clustermap.Map) bool {
-	slowCount := 0
+// isDemotionRare reports whether so few live nodes have slow chunks that a client's fetch may treat them as failed.
+// Any cluster serves maxAvoidedChunkCount failed nodes, so as many are rare unless the others are overloaded.
+func (f *fetch) isDemotionRare() bool {
+	clusterMap, slowCount := f.clusterMap, 0
 	for index := range clusterMap.Nodes {
 		if node := &clusterMap.Nodes[index]; node.State == clustermap.NodeUp && node.HasSlowChunks() {
 			slowCount++
 		}
 	}
-	return slowCount <= max(1, len(clusterMap.Nodes)/nodesPerFreeDemotion)
+	return slowCount <= max(1, len(clusterMap.Nodes)/nodesPerFreeDemotion) ||
+		slowCount <= maxAvoidedChunkCount && f.store.latencies.areNormalNodesPrompt()
 }

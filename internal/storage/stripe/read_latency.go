@@ -13,6 +13,8 @@ const (
 	// hedgeLatencyFactor times the mean latency of a priority's reads is its hedge delay.
 	hedgeLatencyFactor = 4
 	accountSlotCount   = 64
+	// maxPromptLatency exceeds the mean of hard disks that serve a burst of decodes.
+	maxPromptLatency = 90 * time.Millisecond
 )
 
 // accountLatencies describes the fetches of one credential, which has its own share of each disk.
@@ -28,6 +30,8 @@ type readLatencies struct {
 	mutex sync.Mutex
 	// byPriority is of the chunk reads of clients.
 	byPriority [chunkstore.PriorityBackground]time.Duration
+	// ofNormalNodes omits bulk reads, which wait for others, and those of nodes with slow chunks.
+	ofNormalNodes time.Duration
 	// byAccount is indexed by a hash. Credentials that collide share their samples.
 	byAccount [accountSlotCount]accountLatencies
 }
@@ -38,10 +42,19 @@ func addSample(mean *time.Duration, latency time.Duration) {
 	*mean += (latency - *mean) / 32
 }
 
-func (l *readLatencies) recordChunkRead(priority chunkstore.Priority, latency time.Duration) {
+func (l *readLatencies) recordChunkRead(priority chunkstore.Priority, latency time.Duration, isNodeSlow bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	addSample(&l.byPriority[priority], latency)
+	if addSample(&l.byPriority[priority], latency); !isNodeSlow && priority != chunkstore.PriorityBulk {
+		addSample(&l.ofNormalNodes, latency)
+	}
+}
+
+// areNormalNodesPrompt reports whether the nodes without a verdict have room for more reads.
+func (l *readLatencies) areNormalNodesPrompt() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.ofNormalNodes <= maxPromptLatency
 }
 
 func (l *readLatencies) recordFetch(reading flow, latency time.Duration) {

@@ -30,6 +30,10 @@ func delayFirstNode(index int, _ time.Duration) time.Duration {
 	return 0
 }
 
+func delayFirstTwoNodes(index int, now time.Duration) time.Duration {
+	return delayFirstNode(index/2, now)
+}
+
 // Without a fault, the figures are 0.03 messages per tile and 1.0x bytes.
 func TestSlownessOfAllNodesCausesBoundedWork(t *testing.T) {
 	const maxMessagesPerTile, maxAmplification = 0.12, 2.2
@@ -60,6 +64,8 @@ func TestViewportsAvoidFewFaultyNodes(t *testing.T) {
 	}{
 		"demoted node of 10":  {fleetConditions{nodeCount: 10, demotedCount: 1, getDelay: delayFirstNode}, 60 * millisecond, 500 * millisecond},
 		"demoted node of 22":  {fleetConditions{nodeCount: 22, demotedCount: 1, getDelay: delayFirstNode}, 60 * millisecond, 500 * millisecond},
+		"two demoted of 12":   {fleetConditions{nodeCount: 12, demotedCount: 2, getDelay: delayFirstTwoNodes}, 120 * millisecond, 500 * millisecond},
+		"two demoted of 22":   {fleetConditions{nodeCount: 22, demotedCount: 2, getDelay: delayFirstTwoNodes}, 120 * millisecond, 500 * millisecond},
 		"unnoticed slow node": {fleetConditions{nodeCount: 22, getDelay: delayFirstNode}, 300 * millisecond, 1500 * millisecond},
 		"unnoticed slow disk": {fleetConditions{nodeCount: 10, slowDiskCount: 1, slowSeekTime: 300 * time.Millisecond}, 300 * millisecond, 1500 * millisecond},
 		"two stopped of 12":   {fleetConditions{nodeCount: 12, stoppedCount: 2}, 400 * millisecond, 600 * millisecond},
