@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"strings"
 
 	"stripeseal/internal/base/sched"
@@ -165,8 +166,14 @@ func (r *relocator) writeStripes(tiles []*liveTile, cause device.Cause, urgency 
 	}
 	stripes = make([]*WrittenStripe, len(packed))
 	failures := make([]error, len(packed))
+	var lacksNodes atomic.Bool
 	sched.RunLimited(r.term.Scheduler, len(packed), stripeWriteConcurrency, func(index int) {
-		stripes[index], failures[index] = r.writeStripe(packed[index], limits.geometry, cause, urgency)
+		// A client waits for an Immediate write, and each further stripe would wait for the same node.
+		if urgency != stripe.Immediate || !lacksNodes.Load() {
+			if stripes[index], failures[index] = r.writeStripe(packed[index], limits.geometry, cause, urgency); errors.Is(failures[index], stripe.ErrTooFewNodes) {
+				lacksNodes.Store(true)
+			}
+		}
 	})
 	return slices.DeleteFunc(stripes, func(written *WrittenStripe) bool { return written == nil }), rest, errors.Join(failures...)
 }

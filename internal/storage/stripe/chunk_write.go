@@ -30,7 +30,7 @@ const (
 	maxWriteUnresponsiveDuration = 250 * time.Millisecond
 	// minStalledWriteTime replaces minSlowWriteTime for that failure. A node with a hung disk answers probes.
 	minStalledWriteTime = 2500 * time.Millisecond
-	// minHungWriteTime replaces it if the stripe has a chunk on every node.
+	// minHungWriteTime replaces it if no other node of the awaited rack can take the chunk.
 	minHungWriteTime = time.Second
 )
 
@@ -170,6 +170,9 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node, spares *pl
 		if destinationCount < maxDestinationCount && (len(pending) == 0 || w.needsHedge(position, elapsed, silence, spares)) {
 			node = spares.takeNode(position)
 		}
+		if node == nil && len(pending) == 1 && w.isHedged && w.isSlow(elapsed, minSlowWriteTime) && !spares.hasHealthyNode(position) {
+			node = spares.takeNodeInRack(pending[0].Rack)
+		}
 		switch {
 		case node != nil && len(pending) > 0:
 			s.writeHedgeCount.Add(1)
@@ -178,14 +181,20 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node, spares *pl
 		case node == nil && len(pending) == 0:
 			return result
 		case node == nil && silence >= maxWriteUnresponsiveDuration,
-			node == nil && w.isHedged && w.isSlow(elapsed, getMinStalledTime(spares)) && !spares.hasHealthyNode(position):
+			node == nil && w.isHedged && w.isSlow(elapsed, minHungWriteTime) && !spares.hasHealthyNode(position) &&
+				w.isSlow(elapsed, w.getMinStalledTime(spares, pending[0])):
 			return w.abandonRace(race, chunkWrite{position: position, node: pending[0], err: errNodeUnresponsive})
 		}
 	}
 }
 
-func getMinStalledTime(spares *placement) time.Duration {
-	if spares.isEmpty() {
+// getMinStalledTime waits longer for a rack that has nodes beyond its limit, because a hedge has shown or will show
+// that the whole rack is slow.
+func (w *stripeWrite) getMinStalledTime(spares *placement, awaited *clustermap.Node) time.Duration {
+	rackSize := countDestinations(w.store.getMap().Nodes, noRackLimit, func(node *clustermap.Node) bool {
+		return node.Rack == awaited.Rack && node.IsInNormalService()
+	})
+	if spares.isEmpty() || rackSize <= spares.racks.limit {
 		return minHungWriteTime
 	}
 	return minStalledWriteTime

@@ -146,6 +146,25 @@ func (p *placement) takeNode(position int) *clustermap.Node {
 	return node
 }
 
+// takeNodeInRack removes and returns a healthy node of rack, or nil. It ignores the rack's limit, so the node must
+// compete for a chunk with another one of that rack.
+func (p *placement) takeNodeInRack(rack string) *clustermap.Node {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := slices.IndexFunc(p.destinations, func(entry destination) bool {
+		return entry.node.Rack == rack && entry.rank == rankHealthy && entry.position == anyPosition
+	})
+	if index < 0 {
+		return nil
+	}
+	node := p.destinations[index].node
+	p.destinations = slices.Delete(p.destinations, index, index+1)
+	p.racks.mutex.Lock()
+	defer p.racks.mutex.Unlock()
+	p.racks.counts[rack]++
+	return node
+}
+
 func (p *placement) isEmpty() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
