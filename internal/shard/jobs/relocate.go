@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"strings"
+	"sync/atomic"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
