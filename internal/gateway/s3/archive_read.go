@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -174,25 +175,31 @@ func parseKeyList(body []byte) ([]string, error) {
 	return keys, nil
 }
 
-// reserveLookupMemory reserves the work memory of one HeadBatch of keys.
-func (r *request) reserveLookupMemory(keys []string) error {
+// lookUpWithWorkMemory is readWithWorkMemory for calls of HeadBatch with up to lookupCount of keys.
+func (r *request) lookUpWithWorkMemory(keys []string, lookUp func(context.Context) error) error {
 	size := min(len(keys), lookupCount) * infoMemory
 	if r.server.workMemory.needsShardProbe(size, workMemoryLimit) {
 		if err := r.probeShards(keys); err != nil {
 			return err
 		}
 	}
-	return r.connection.reserveWorkMemory(size, reserveTimeout)
+	return r.readWithWorkMemory(size, reserveTimeout, lookUp)
 }
 
-func (r *request) lookUpSizes(keys []string, skipsMissing bool) ([]client.TileSize, error) {
-	if err := r.reserveLookupMemory(keys); err != nil {
-		return nil, err
-	}
+func (r *request) lookUpSizes(keys []string, skipsMissing bool) (tiles []client.TileSize, err error) {
 	defer r.connection.releaseWorkMemory()
+	err = r.lookUpWithWorkMemory(keys, func(ctx context.Context) (err error) {
+		r.audit.failedKey = ""
+		tiles, err = r.readSizes(ctx, keys, skipsMissing)
+		return err
+	})
+	return tiles, err
+}
+
+func (r *request) readSizes(ctx context.Context, keys []string, skipsMissing bool) ([]client.TileSize, error) {
 	tiles := make([]client.TileSize, 0, len(keys))
 	for part := range slices.Chunk(keys, lookupCount) {
-		for index, result := range r.server.store.HeadBatch(r.connection.ctx, r.bucket, part) {
+		for index, result := range r.server.store.HeadBatch(ctx, r.bucket, part) {
 			switch {
 			case result.Err == nil:
 				tiles = append(tiles, client.TileSize{Key: part[index], Size: result.Info.Size, AttributeSize: result.Info.Attributes.EstimateSize()})
@@ -257,13 +264,14 @@ func (r *request) planPrefixBatches() iter.Seq2[archiveBatch, error] {
 }
 
 // listStoragePage waits long for memory, because the response may have started.
-func (r *request) listStoragePage(startAfter string) (client.StoragePage, error) {
+func (r *request) listStoragePage(startAfter string) (page client.StoragePage, err error) {
 	const pageMemory = protocol.MaxScanCount * (tile.MaxStoredKeyLength + tile.MaxAttributesSize)
-	if err := r.reserveListingMemory(pageMemory, r.server.config.Timeout, r.bucket, client.ListOptions{Prefix: r.key, StartAfter: startAfter}); err != nil {
-		return client.StoragePage{}, err
-	}
 	defer r.connection.releaseWorkMemory()
-	return r.server.store.ListStorageOrder(r.connection.ctx, r.bucket, r.key, startAfter)
+	err = r.listWithWorkMemory(pageMemory, r.server.config.Timeout, r.bucket, client.ListOptions{Prefix: r.key, StartAfter: startAfter}, func(ctx context.Context) (err error) {
+		page, err = r.server.store.ListStorageOrder(ctx, r.bucket, r.key, startAfter)
+		return err
+	})
+	return page, err
 }
 
 func (r *request) writeStoragePage() error {

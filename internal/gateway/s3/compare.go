@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -29,23 +30,40 @@ func (r *request) compareETags() error {
 		}
 		keys = append(keys, pair[0])
 	}
-	if err := r.reserveLookupMemory(keys); err != nil {
+	var comparisons []tile.Comparison
+	err = r.lookUpWithWorkMemory(keys, func(ctx context.Context) (err error) {
+		comparisons, err = r.compareKeys(ctx, keys, pairs)
+		return err
+	})
+	if err != nil {
 		return err
 	}
+	var found []string
+	for index, comparison := range comparisons {
+		if comparison != tile.ComparisonAbsent {
+			found = append(found, keys[index])
+		}
+	}
+	r.recordFoundKeys(found)
+	return r.writeJSON(comparisons)
+}
+
+// compareKeys takes the keys of pairs too.
+func (r *request) compareKeys(ctx context.Context, keys, pairs []string) ([]tile.Comparison, error) {
 	comparisons := make([]tile.Comparison, 0, len(keys))
 	for part := range slices.Chunk(keys, lookupCount) {
-		results := r.server.store.HeadBatch(r.connection.ctx, r.bucket, part)
+		results := r.server.store.HeadBatch(ctx, r.bucket, part)
 		var stored []client.Info
 		for index, result := range results {
 			if result.Err == nil {
 				stored = append(stored, result.Info)
 			} else if !errors.Is(result.Err, client.ErrNotFound) {
-				return describeKeyError(part[index], result.Err)
+				return nil, describeKeyError(part[index], result.Err)
 			}
 		}
-		isLost, err := r.server.store.FindLostTiles(r.connection.ctx, r.bucket, stored)
+		isLost, err := r.server.store.FindLostTiles(ctx, r.bucket, stored)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for index, result := range results {
 			comparison, etag := tile.ComparisonDifferent, pairs[2*len(comparisons)+1]
@@ -63,12 +81,5 @@ func (r *request) compareETags() error {
 			comparisons = append(comparisons, comparison)
 		}
 	}
-	var found []string
-	for index, comparison := range comparisons {
-		if comparison != tile.ComparisonAbsent {
-			found = append(found, keys[index])
-		}
-	}
-	r.recordFoundKeys(found)
-	return r.writeJSON(comparisons)
+	return comparisons, nil
 }

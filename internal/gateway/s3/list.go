@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/xml"
@@ -76,15 +77,14 @@ func (r *request) listTiles() error {
 	if err != nil {
 		return err
 	}
-	if err := r.reserveListingMemory(options.Limit*infoMemory, reserveTimeout, r.bucket, options); err != nil {
-		return err
-	}
 	var page client.ListPage
-	if options.Limit == 0 {
-		err = r.headBucket()
-	} else {
-		page, err = r.server.store.List(r.connection.ctx, r.bucket, options)
-	}
+	err = r.listWithWorkMemory(options.Limit*infoMemory, reserveTimeout, r.bucket, options, func(ctx context.Context) (err error) {
+		if options.Limit == 0 {
+			return r.headBucket()
+		}
+		page, err = r.server.store.List(ctx, r.bucket, options)
+		return err
+	})
 	if err != nil {
 		return err
 	}

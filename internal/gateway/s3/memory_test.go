@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/testing/knownbug"
 )
 
 // heldLookupStore blocks listings and lookups until gate is closed, and closes it at maxCount of them.
@@ -81,33 +81,38 @@ func TestListingsAndLookupsReserveMemoryFirst(t *testing.T) {
 // unavailableShardStore blocks every request for the name "unavailable", whatever its size.
 type unavailableShardStore struct{ heldLookupStore }
 
-func (s *unavailableShardStore) waitForShard(name string) {
-	if name == "unavailable" {
-		s.waitForGate()
+func (s *unavailableShardStore) waitForShard(ctx context.Context, name string) error {
+	if name != "unavailable" {
+		return nil
 	}
+	s.count.Add(1)
+	select {
+	case <-s.gate.Done():
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }
 
-func (s *unavailableShardStore) List(_ context.Context, _ string, options client.ListOptions) (client.ListPage, error) {
-	s.waitForShard(options.Prefix)
+func (s *unavailableShardStore) List(ctx context.Context, _ string, options client.ListOptions) (client.ListPage, error) {
 	if options.Prefix == "partly-available" && options.Limit > 1 {
-		s.waitForGate()
+		options.Prefix = "unavailable"
 	}
-	return client.ListPage{}, nil
+	return client.ListPage{}, s.waitForShard(ctx, options.Prefix)
 }
 
-func (s *unavailableShardStore) ListUploads(_ context.Context, _ string, options client.ListUploadsOptions) (client.UploadPage, error) {
-	s.waitForShard(options.Prefix)
-	return client.UploadPage{}, nil
+func (s *unavailableShardStore) ListUploads(ctx context.Context, _ string, options client.ListUploadsOptions) (client.UploadPage, error) {
+	return client.UploadPage{}, s.waitForShard(ctx, options.Prefix)
 }
 
-func (s *unavailableShardStore) ListStorageOrder(_ context.Context, _, prefix, _ string) (client.StoragePage, error) {
-	s.waitForShard(prefix)
-	return client.StoragePage{}, nil
+func (s *unavailableShardStore) ListStorageOrder(ctx context.Context, _, prefix, _ string) (client.StoragePage, error) {
+	return client.StoragePage{}, s.waitForShard(ctx, prefix)
 }
 
 func (s *unavailableShardStore) HeadBatch(ctx context.Context, bucket string, keys []string) []client.Result {
 	for _, key := range keys {
-		s.waitForShard(key)
+		if err := s.waitForShard(ctx, key); err != nil {
+			return slices.Repeat([]client.Result{{Err: err}}, len(keys))
+		}
 	}
 	return s.fakeStore.HeadBatch(ctx, bucket, keys)
 }
@@ -162,24 +167,20 @@ func TestLaterKeysOfABatchReadInAnUnavailableShardLeaveMemoryForOthers(t *testin
 	checkListingBesideStalledRequests(t, "POST", "/tiles?archive=tar&missing=skip", "["+strings.Repeat(`"k",`, lookupCount-1)+`"unavailable"]`)
 }
 
-func TestKnownBugBatchReadsOfManyShardsLeaveMemoryForOthers(t *testing.T) {
+func TestBatchReadsOfManyShardsLeaveMemoryForOthers(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, `prefix=healthy .* = 503 SlowDown`, func(t *testing.T) {
-		// The healthy shards use up the probes of probeShards.
-		keys := make([]string, maxSmallWorkSize/infoMemory)
-		for index := range keys {
-			keys[index] = fmt.Sprintf("k%03d", index)
-		}
-		body := `["` + strings.Join(keys, `","`) + `",` + strings.Repeat(`"k000",`, lookupCount-len(keys)-1) + `"unavailable"]`
-		checkListingBesideStalledRequests(t, "POST", "/tiles?archive=tar&missing=skip", body, keys...)
-	})
+	// The healthy shards use up the probes of probeShards.
+	keys := make([]string, maxSmallWorkSize/infoMemory)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("k%03d", index)
+	}
+	body := `["` + strings.Join(keys, `","`) + `",` + strings.Repeat(`"k000",`, lookupCount-len(keys)-1) + `"unavailable"]`
+	checkListingBesideStalledRequests(t, "POST", "/tiles?archive=tar&missing=skip", body, keys...)
 }
 
-func TestKnownBugLaterKeysOfAListingInAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
+func TestLaterKeysOfAListingInAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, `prefix=healthy .* = 503 SlowDown`, func(t *testing.T) {
-		checkListingBesideStalledRequests(t, "GET", "/tiles?prefix=partly-available", "")
-	})
+	checkListingBesideStalledRequests(t, "GET", "/tiles?prefix=partly-available", "")
 }
 
 func TestXMLElementsAreLimitedWhileDecoding(t *testing.T) {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"encoding/xml"
 
 	"stripeseal/client"
@@ -117,10 +118,11 @@ func (r *request) listUploads() error {
 		return err
 	}
 	// ListUploads reads whole pages of records, whatever options.Limit is.
-	if err := r.reserveListingMemory(maxListCount*infoMemory, reserveTimeout, r.bucket+tile.UploadsSuffix, client.ListOptions{Prefix: options.Prefix}); err != nil {
+	var page client.UploadPage
+	err = r.listWithWorkMemory(maxListCount*infoMemory, reserveTimeout, r.bucket+tile.UploadsSuffix, client.ListOptions{Prefix: options.Prefix}, func(ctx context.Context) (err error) {
+		page, err = r.server.store.ListUploads(ctx, r.bucket, options)
 		return err
-	}
-	page, err := r.server.store.ListUploads(r.connection.ctx, r.bucket, options)
+	})
 	if err != nil {
 		return err
 	}

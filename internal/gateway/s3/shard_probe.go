@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -9,10 +10,17 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 )
 
+const (
+	// The part of a pool above this fraction is kept for the requests whose shards answer.
+	sharedMemoryNumerator, sharedMemoryDenominator = 3, 4
+	// trialReadTimeout is how long a read may hold work memory of that part.
+	trialReadTimeout = 500 * time.Millisecond
+)
+
 // needsShardProbe reports whether so little of limit is left that a request must ask for one key before it reserves
 // size bytes. Requests to an unavailable shard wait and fail there, and leave the remainder to those of other shards.
 func (p *resourcePool) needsShardProbe(size int, limit int64) bool {
-	return size > unreservedSize && p.getUsedSize()+int64(size) > limit*3/4
+	return size > unreservedSize && p.getUsedSize()+int64(size) > limit*sharedMemoryNumerator/sharedMemoryDenominator
 }
 
 // probeListing lists the first key of options, if pool needs that before a reservation of size bytes.
@@ -47,10 +55,32 @@ func (r *request) probeShards(keys []string) error {
 	return nil
 }
 
-// reserveListingMemory is reserveWorkMemory for the listing of bucket with options.
-func (r *request) reserveListingMemory(size int, timeout time.Duration, bucket string, options client.ListOptions) error {
+// readWithWorkMemory calls read while the request holds size bytes, and no other work memory. A probe does not reach each
+// shard of a read. So a read that is slow, and has memory of the pool's last part, releases that and starts again in the other.
+func (r *request) readWithWorkMemory(size int, timeout time.Duration, read func(context.Context) error) error {
+	current, pool := r.connection, &r.server.workMemory
+	if err := current.reserveWorkMemory(size, timeout); err != nil {
+		return err
+	}
+	const sharedLimit = workMemoryLimit * sharedMemoryNumerator / sharedMemoryDenominator
+	if size > unreservedSize && pool.getUsedSize() > sharedLimit {
+		trial, cancel := context.WithTimeout(current.ctx, trialReadTimeout)
+		defer cancel()
+		if err := read(trial); err == nil || trial.Err() == nil || current.ctx.Err() != nil {
+			return err
+		}
+		current.releaseWorkMemory()
+		if err := current.acquireWorkMemory(size, sharedLimit, timeout); err != nil {
+			return err
+		}
+	}
+	return read(current.ctx)
+}
+
+// listWithWorkMemory is readWithWorkMemory for the listing of bucket with options.
+func (r *request) listWithWorkMemory(size int, timeout time.Duration, bucket string, options client.ListOptions, list func(context.Context) error) error {
 	if err := r.probeListing(&r.server.workMemory, size, workMemoryLimit, bucket, options); err != nil {
 		return err
 	}
-	return r.connection.reserveWorkMemory(size, timeout)
+	return r.readWithWorkMemory(size, timeout, list)
 }

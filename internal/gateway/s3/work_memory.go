@@ -24,6 +24,10 @@ func (c *connection) reserveWorkMemory(size int, timeout time.Duration) error {
 	if size <= maxSmallWorkSize {
 		limit += limit / 4
 	}
+	return c.acquireWorkMemory(size, limit, timeout)
+}
+
+func (c *connection) acquireWorkMemory(size int, limit int64, timeout time.Duration) error {
 	if !c.request.server.workMemory.acquire(c, int64(size), limit, timeout) {
 		return errMemoryExhausted
 	}

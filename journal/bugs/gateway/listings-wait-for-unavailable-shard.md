@@ -8,5 +8,6 @@
 - **Cost:** from the 13th concurrent full listing of a gateway on, or about the 9th prefix archive, one more round trip.
 - **Later keys of a batch read.** With 48 batch reads whose last key was unavailable, a healthy listing still got 503 after 5 s. The lookup now first asks for one key of each shard, for up to 128 shards,
   and holds 32 KiB for each (`TestLaterKeysOfABatchReadInAnUnavailableShardLeaveMemoryForOthers`).
-- **Not covered:** a listing that reaches the unavailable shard only after its first key (`TestKnownBugLaterKeysOfAListingInAnUnavailableShardLeaveMemoryForOthers`). Its shards are not known in advance. No fix was tried.
-- **Not covered either:** a batch read whose unavailable shard comes after 128 others (`TestKnownBugBatchReadsOfManyShardsLeaveMemoryForOthers`, expected to fail). No fix was tried.
+- **What no probe reaches:** a listing whose unavailable shard comes after its first key, and a batch read whose one comes after 128 others. A read that has memory of the last quarter now gets 0.5 s.
+  It then releases that memory, and starts again once the other three quarters have room. Tests: `TestLaterKeysOfAListingInAnUnavailableShardLeaveMemoryForOthers`, `TestBatchReadsOfManyShardsLeaveMemoryForOthers`.
+  Their store now ends a wait with its context, as the real client does. Cost, by calculation: if over 12 full listings of a gateway each take longer than that, four of its 16 reservations do work that is repeated.
