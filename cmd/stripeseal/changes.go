@@ -1,7 +1,7 @@
 package main
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +18,9 @@ import (
 // changeSyncTimeout is how long the command waits for all shards, without --follow.
 const changeSyncTimeout = 30 * time.Second
 
+// maxUnconfirmedTime keeps the saved cursor of an idle feed from expiring.
+const maxUnconfirmedTime = time.Hour
+
 type changesCommand struct {
 	connectionFlags
 	Bucket      string         `required:"" help:"Name of the bucket."`
@@ -25,8 +28,19 @@ type changesCommand struct {
 	Events      []client.Event `name:"event" enum:"changed,completed,deleted" placeholder:"EVENT" help:"Only these events: ${enum}. The deleted ones include those that a purge has erased."`
 	IsFollowing bool           `name:"follow" help:"Keep running, and print each change as it arrives."`
 	IsFromNow   bool           `name:"from-now" help:"Skip the present slides, unless --cursor-file has a cursor."`
-	CursorFile  string         `type:"path" placeholder:"FILE" help:"Continue from the cursor in FILE, if that exists, and save the cursor there once the output is written, or read from its pipe."`
+	CursorFile  string         `type:"path" placeholder:"FILE" help:"Continue from the cursor in FILE, if that exists, and save the cursor there once the output is written, or the reader of its pipe has read on."`
 	IsJSON      bool           `name:"json" help:"Print one JSON object on each line."`
+
+	// unconfirmed describes the lines that the reader of a pipe has read, but may not have processed.
+	unconfirmed unconfirmedLines
+}
+
+// unconfirmedLines are processed once their reader reads again. The zero value means none.
+type unconfirmedLines struct {
+	// cursor follows them. lastLine is the last of them, which was printed at printedAt.
+	cursor    string
+	lastLine  []byte
+	printedAt time.Time
 }
 
 func (c *changesCommand) Run(ctx context.Context) error {
@@ -93,7 +107,7 @@ func (c *changesCommand) printUntilEnd(ctx context.Context, connection *client.C
 		case page.HasMore:
 			lastPageAt = time.Now()
 		case options.IsPresentOnly || !page.CompleteUntil.IsZero():
-			return nil
+			return c.confirmLines(ctx)
 		case time.Since(lastPageAt) > changeSyncTimeout:
 			return fmt.Errorf("a shard has been unavailable for %v, so its latest changes may be missing", changeSyncTimeout)
 		default:
@@ -107,7 +121,7 @@ func (c *changesCommand) printPage(ctx context.Context, page client.ChangePage) 
 	if err := c.saveCursor(page.StartCursor); err != nil {
 		return err
 	}
-	output := bufio.NewWriter(os.Stdout)
+	output, lastLineStart := &bytes.Buffer{}, 0
 	for _, change := range page.Changes {
 		isSelected, event := len(c.Events) == 0 || slices.Contains(c.Events, change.Event), string(change.Event)
 		if change.IsPurge {
@@ -116,19 +130,45 @@ func (c *changesCommand) printPage(ctx context.Context, page client.ChangePage) 
 		if !isSelected {
 			continue
 		}
-		if !c.IsJSON {
+		if lastLineStart = output.Len(); !c.IsJSON {
 			fmt.Fprintf(output, "%s  %-9s  %s\n", change.Time.Format(auditTimeLayout), event, formatText(change.Slide))
 		} else if err := printJSON(output, "", change); err != nil {
 			return err
 		}
 	}
-	if err := output.Flush(); err != nil || c.CursorFile == "" {
+	if _, err := os.Stdout.Write(output.Bytes()); err != nil || c.CursorFile == "" {
+		return err
+	}
+	switch {
+	case output.Len() > 0 && isObservablePipe(os.Stdout):
+		if err := waitUntilPipeIsRead(ctx, os.Stdout); err != nil {
+			return err
+		}
+		confirmed := c.unconfirmed.cursor
+		c.unconfirmed = unconfirmedLines{page.Cursor, output.Bytes()[lastLineStart:], time.Now()}
+		return c.saveCursor(confirmed)
+	case c.unconfirmed.cursor == "":
+		return c.saveCursor(page.Cursor)
+	}
+	if c.unconfirmed.cursor = page.Cursor; time.Since(c.unconfirmed.printedAt) > maxUnconfirmedTime {
+		return c.confirmLines(ctx)
+	}
+	return nil
+}
+
+// confirmLines prints the last line again, since only a further read shows that the reader has processed it.
+func (c *changesCommand) confirmLines(ctx context.Context) error {
+	lines := c.unconfirmed
+	if c.unconfirmed = (unconfirmedLines{}); lines.cursor == "" {
+		return nil
+	}
+	if _, err := os.Stdout.Write(lines.lastLine); err != nil {
 		return err
 	}
 	if err := waitUntilPipeIsRead(ctx, os.Stdout); err != nil {
 		return err
 	}
-	return c.saveCursor(page.Cursor)
+	return c.saveCursor(lines.cursor)
 }
 
 func (c *changesCommand) saveCursor(cursor string) error {

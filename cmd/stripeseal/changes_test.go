@@ -14,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/tools/localcluster"
 )
 
@@ -66,6 +67,45 @@ func TestChangesContinueFromACursorFile(t *testing.T) {
 	requireSubstring(t, output, `changed    "a b\x1b/"`)
 	requireSubstring(t, output, "deleted    gone/\n")
 
+	// A job reads its line, and fails while it processes it.
+	requireNoError(t, writer.putObject("unprocessed/0", "tile"))
+	for _, flags := range [][]string{nil, {"--follow"}} {
+		failing := exec.CommandContext(ctx, clustertest.GetExecutable(t), append(command, flags...)...)
+		lines, err = failing.StdoutPipe()
+		requireNoError(t, errors.Join(err, failing.Start()))
+		// This job takes no more from the pipe than its line.
+		for read, next := "", make([]byte, 1); !strings.HasSuffix(read, "unprocessed/\n"); read += string(next) {
+			_, err = lines.Read(next)
+			requireNoError(t, err)
+		}
+		time.Sleep(200 * time.Millisecond) // A longer processing time only makes a wrong save more likely.
+		requireNoError(t, errors.Join(lines.Close(), failing.Process.Signal(os.Interrupt)))
+		_ = failing.Wait() // The signal races with the closed pipe.
+	}
+	requireSubstring(t, requireSuccess(t, command...), "changed    unprocessed/\n")
+	if output = requireSuccess(t, command...); output != "" {
+		t.Errorf("the output is %q after all changes were processed, expected none", output)
+	}
+
 	requireNoError(t, os.WriteFile(cursorFile, []byte("damaged"), 0o600))
 	requireFailure(t, `cursor "damaged" is not one that the change feed has returned`, command...)
+}
+
+func TestKnownBugFilterThatReadsAheadHidesAFailedJob(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the change is not repeated", func(t *testing.T) {
+		cluster := clustertest.Start(t, localcluster.Options{})
+		writer := newS3Writer(t, cluster, cluster.AccessKey, cluster.SecretKey)
+		_, err := writer.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: slidesBucket})
+		requireNoError(t, errors.Join(err, writer.putObject("slide/0", "tile")))
+		command := []string{"changes", "--dir", cluster.Options.Directory, "--bucket", "slides", "--cursor-file", filepath.Join(t.TempDir(), "cursor")}
+		pipeline := append([]string{"-c", `"$@" | tac | false`, "sh", clustertest.GetExecutable(t)}, command...)
+		_ = exec.CommandContext(t.Context(), "sh", pipeline...).Run() // The job fails.
+		requireSuccess(t, command...)                                 // The feed may repeat a slide of the first page.
+		requireNoError(t, writer.putObject("later/0", "tile"))
+		_ = exec.CommandContext(t.Context(), "sh", pipeline...).Run()
+		if !strings.Contains(requireSuccess(t, command...), "later/") {
+			t.Error("the change is not repeated")
+		}
+	})
 }

@@ -5,5 +5,7 @@ import (
 	"os"
 )
 
-// waitUntilPipeIsRead returns at once, because the writer of a pipe cannot count its unread bytes here.
+// isObservablePipe is false, because the writer of a pipe cannot count its unread bytes here.
+func isObservablePipe(*os.File) bool { return false }
+
 func waitUntilPipeIsRead(context.Context, *os.File) error { return nil }

@@ -9,12 +9,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// waitUntilPipeIsRead returns at once unless output is a pipe with unread bytes.
+// isObservablePipe reports whether waitUntilPipeIsRead can take output.
+func isObservablePipe(output *os.File) bool {
+	info, err := output.Stat()
+	return err == nil && info.Mode()&fs.ModeNamedPipe != 0
+}
+
+// waitUntilPipeIsRead returns once output has no unread bytes.
 func waitUntilPipeIsRead(ctx context.Context, output *os.File) error {
 	const pollMilliseconds = 10
-	if info, err := output.Stat(); err != nil || info.Mode()&fs.ModeNamedPipe == 0 {
-		return err
-	}
 	for polled := []unix.PollFd{{Fd: int32(output.Fd())}}; ctx.Err() == nil; {
 		if unreadSize, err := unix.IoctlGetInt(int(polled[0].Fd), unix.TIOCINQ); err != nil || unreadSize == 0 {
 			return err
