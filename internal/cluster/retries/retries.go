@@ -10,6 +10,7 @@
 package retries
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -51,7 +52,8 @@ type refusalKey struct {
 
 // refusalRecord describes a series of refusals. refusedAt and connectionID are those of the last.
 type refusalRecord struct {
-	count        int
+	// attempts has each refused request once, although its gateway may have sent it several times.
+	attempts     []protocol.ResponseID
 	refusedAt    time.Duration
 	connectionID uint64
 }
@@ -102,7 +104,10 @@ func (s *Search) Finish() bool {
 	if s.isPossibleRetry {
 		for _, key := range s.counted {
 			s.detector.refusals.update(key, s.startedAt, func(record refusalRecord) refusalRecord {
-				return refusalRecord{record.count + 1, s.startedAt, s.call.ConnectionID}
+				if own := s.call.Digest.Response; s.call.Digest.MaxAttemptCount > 0 && !slices.Contains(record.attempts, own) {
+					record.attempts = append(slices.Clip(record.attempts), own)
+				}
+				return refusalRecord{record.attempts, s.startedAt, s.call.ConnectionID}
 			})
 		}
 	}
@@ -112,9 +117,9 @@ func (s *Search) Finish() bool {
 // mayRetry reports whether the request may be the retry of one of applied, whose refusals are counted under key.
 func (s *Search) mayRetry(applied []AppliedRequest, key refusalKey) bool {
 	digest, refusals := s.call.Digest, s.detector.refusals.get(key)
-	isRefusalRecent := refusals.count > 0 && s.startedAt-refusals.refusedAt <= protocol.MaxUnmarkedRetryDelay
+	isRefusalRecent := len(refusals.attempts) > 0 && s.startedAt-refusals.refusedAt <= protocol.MaxUnmarkedRetryDelay
 	// After a refusal, the caller's further attempts are late for that reason.
-	if isRefusalRecent && refusals.count < digest.MaxAttemptCount-1 {
+	if isRefusalRecent && len(refusals.attempts) < digest.MaxAttemptCount-1 || slices.Contains(refusals.attempts, digest.Response) {
 		return true
 	}
 	var hasUnsettled, hasObservedWait bool
@@ -135,7 +140,7 @@ func (s *Search) mayRetry(applied []AppliedRequest, key refusalKey) bool {
 	if digest.IsFromCommand && hasObservedWait && refusals.connectionID == s.call.ConnectionID {
 		maxAttemptCount = max(maxAttemptCount, maxRaisedAttemptCount)
 	}
-	return hasUnsettled && (maxAttemptCount == 0 || refusals.count < max(waitingCount, 1)*(maxAttemptCount-1))
+	return hasUnsettled && (maxAttemptCount == 0 || len(refusals.attempts) < max(waitingCount, 1)*(maxAttemptCount-1))
 }
 
 // isSettled reports whether the caller of applied had stopped waiting when its subject changed.

@@ -3,6 +3,7 @@ package retries
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,11 +44,36 @@ func newApplied(number uint32) AppliedRequest {
 	return AppliedRequest{Response: protocol.ResponseID{Node: 1, Number: number}, Age: time.Minute, ReplacedAge: time.Second}
 }
 
+var lastAttemptNumber atomic.Uint32
+
+// newAttempt returns a request of its own.
+func newAttempt(digest protocol.RequestDigest, connectionID uint64) *protocol.Call {
+	digest.Response = protocol.ResponseID{Node: 2, Number: lastAttemptNumber.Add(1)}
+	return &protocol.Call{Digest: digest, ConnectionID: connectionID}
+}
+
+func isRefused(detector *Detector, call *protocol.Call, applied ...AppliedRequest) bool {
+	search := detector.NewSearch(call)
+	search.AddSubject("key", applied, false)
+	return search.Finish()
+}
+
+func TestResentAttemptCountsOnce(t *testing.T) {
+	detector := newDetector(crashedState)
+	for attempt, expected := range []bool{true, true, false} {
+		call := newAttempt(commandDigest, 1)
+		for range 3 {
+			if isRefused(detector, call, newApplied(0)) != expected {
+				t.Fatalf("attempt %d: Finish did not return %v", attempt, expected)
+			}
+		}
+	}
+}
+
 // countRefusals repeats a request until it is accepted. Unless connectionID is set, each attempt has its own connection.
 func countRefusals(detector *Detector, digest protocol.RequestDigest, connectionID uint64, applied ...AppliedRequest) (count int) {
 	for ; count < 1000; count++ {
-		search := detector.NewSearch(&protocol.Call{Digest: digest, ConnectionID: cmp.Or(connectionID, uint64(count+1000))})
-		if search.AddSubject("key", applied, false); !search.Finish() {
+		if !isRefused(detector, newAttempt(digest, cmp.Or(connectionID, uint64(count+1000))), applied...) {
 			break
 		}
 	}
@@ -86,8 +112,7 @@ func TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft(t *testing.T) {
 func TestRepeatedCommandSucceedsAfterItsRetriesWereRefused(t *testing.T) {
 	detector := newDetector(lostState)
 	for connectionID, expected := range []bool{true, true, false} {
-		search := detector.NewSearch(&protocol.Call{Digest: commandDigest, ConnectionID: uint64(connectionID / 2)})
-		if search.AddSubject("key", []AppliedRequest{newApplied(0)}, false); search.Finish() != expected {
+		if isRefused(detector, newAttempt(commandDigest, uint64(connectionID/2)), newApplied(0)) != expected {
 			t.Fatalf("request %d: Finish did not return %v", connectionID, expected)
 		}
 	}
@@ -96,9 +121,7 @@ func TestRepeatedCommandSucceedsAfterItsRetriesWereRefused(t *testing.T) {
 func TestSeriesOfRefusalsOutlastsTheRetryDelay(t *testing.T) {
 	detector, applied := newDetector(lostState), newApplied(0)
 	applied.Age = protocol.MaxUnmarkedRetryDelay
-	search := detector.NewSearch(&protocol.Call{Digest: unknownDigest})
-	search.AddSubject("key", []AppliedRequest{applied}, false)
-	search.Finish()
+	isRefused(detector, newAttempt(unknownDigest, 1), applied)
 	applied.Age += time.Minute
 	if count := countRefusals(detector, unknownDigest, 0, applied); count != 9 {
 		t.Errorf("%d further refusals, expected 9", count)

@@ -116,6 +116,7 @@ func (o *Orderer) checkCallHash(write *Write) error {
 		if found.IsFound && write.Call.HasTicket || found.IsReplaced && found.MayHaveContent(write.hashFixedContent()) {
 			return errPossibleCopy
 		}
+		write.IsRepetition = write.IsRepetition || found.IsFound && found.MayHaveContent(write.hashFixedContent())
 	}
 	return o.checkHistoryStart(write)
 }

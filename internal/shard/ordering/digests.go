@@ -35,7 +35,9 @@ func (o *Orderer) checkDigest(write *Write, hasFailed bool) error {
 	search := o.retries.NewSearch(&write.Call)
 	for index, key := range write.Keys {
 		if applied := o.history.FindDigestWrites(digest.Hash, key, write.hashFixedContent()); len(applied) > 0 {
-			search.AddSubject(string(key), describeApplied(write, applied, now.Timestamp), !hasFailed && isRepeatable(write, index, applied[0].Copy))
+			repeats := !hasFailed && isRepeatable(write, index, applied[0].Copy)
+			write.IsRepetition = write.IsRepetition || repeats
+			search.AddSubject(string(key), describeApplied(write, applied, now.Timestamp), repeats)
 		}
 	}
 	if search.Finish() {

@@ -17,9 +17,19 @@ func (p *Sequencer) supersedes(other, refused *WritePrecondition) bool {
 	if other == nil || refused.Call.NeedsLogEntry || !other.canSupersede() || !slices.Contains(other.Keys, refused.Keys[0]) {
 		return false
 	}
+	// The call of a repetition may have had its effect before refused began.
+	if other.IsRepetition && !hasEqualEffect(other, refused) {
+		return false
+	}
 	record, isRecorded := p.refusals.find(refused.ID)
 	return isRecorded && (refused.Timing.PrecedesTerm || other.Fence.Index >= record.firstSequence) &&
 		other.loggedStartedAt >= refused.GetStartedAt()
+}
+
+// hasEqualEffect reports whether two writes are equal requests for one key, with equal contents.
+func hasEqualEffect(a, b *WritePrecondition) bool {
+	return a.Call.Digest.IsSet() && a.Call.Digest.Hash == b.Call.Digest.Hash && !a.Call.ReadsSource &&
+		len(a.Keys) == 1 && len(b.Keys) == 1 && a.ContentMD5 == b.ContentMD5
 }
 
 // WaitUntilSuperseded reports whether a concurrent write that supersedes a refused write is committed.

@@ -38,6 +38,9 @@ func NewPrecondition(request *protocol.WriteRequest, current *Sequencer) *WriteP
 		ID: request.ID, Fence: request.Fence, Bucket: request.Bucket, WriteTrailer: request.WriteTrailer,
 		ReceivedAt: current.Scheduler.Now(), arrivalSequence: current.GetFence().Index,
 	}
+	if len(request.Mutations) > 0 {
+		arrived.ContentMD5 = request.Mutations[0].Info.MD5
+	}
 	if arrived.Call.Digest.IsSet() {
 		arrived.Call.InvocationID = protocol.InvocationID{}
 	}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"crypto/md5"
 	"cmp"
 	"context"
 	"slices"
@@ -74,6 +75,10 @@ type WritePrecondition struct {
 	Restore *RestoreTarget
 	// IsOverwrite means that the write's effect does not depend on the current tiles.
 	IsOverwrite bool
+	// IsRepetition means that the write may be the second effect of a call whose first is the last change of its key.
+	IsRepetition bool
+	// ContentMD5 is that of the write's first mutation.
+	ContentMD5 [md5.Size]byte
 	// LegalHolds is those that the write was checked against.
 	LegalHolds *clustermap.LegalHolds
 	// lookupSequence is the last applied write that checkInsert has seen, and LastChangeSequence the

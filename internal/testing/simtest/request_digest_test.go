@@ -3,10 +3,12 @@ package simtest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/testing/simcluster"
@@ -201,4 +203,45 @@ func TestRetryOfABucketChangeIsRefusedAfterItsIDHasLeftTheStoredList(t *testing.
 		}
 		r.requireErrorIs("the retry", change.apply(r.newSDKAttempt("call", 2)), client.ErrUnknownOutcome)
 	})
+}
+
+// The later write of each key waits for a new leader, and the repetition arrives at another time for each.
+func TestRepetitionSupersedesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	for name, identify := range map[string]func(*router.CallerTiming){
+		"digest":         func(*router.CallerTiming) {},
+		"numbered retry": func(timing *router.CallerTiming) { timing.Digest.MaxAttemptCount, timing.IsRetry = 0, true },
+	} {
+		runHistoryTrial(t, clustermap.Settings{}, func(r *trial, gateway *client.Client) {
+			const keyCount, repetitionInterval = 200, 4 * time.Millisecond
+			other := r.Dial(r.Main, "gateway:2")
+			putOld := func(index int) error {
+				ctx := r.newUnmarkedAttempt()
+				identify(&router.GetWriteOptions(ctx).Caller.(*remoteCaller).timing)
+				return getError(gateway.Put(ctx, simcluster.Bucket, client.Tile{Key: fmt.Sprint("slide/", index), Data: []byte("old")}))
+			}
+			for index := range keyCount {
+				r.Require(putOld(index))
+			}
+			r.Require(getError(other.Head(background, simcluster.Bucket, "slide/0")))
+			r.Network.SetExtraLatency("gateway:2", 20*time.Millisecond)
+			r.findShard()[0].Kill()
+			isAcknowledged := make([]bool, keyCount)
+			sched.RunParallel(r.Main, 2*keyCount, func(task int) {
+				if index := task / 2; task%2 == 0 {
+					later := client.Tile{Key: fmt.Sprint("slide/", index), Data: []byte("later")}
+					isAcknowledged[index] = getError(other.Put(router.WithCaller(background, r.newSignedCaller(time.Millisecond)), simcluster.Bucket, later)) == nil
+				} else {
+					sched.Sleep(r.Main, time.Duration(index)*repetitionInterval)
+					_ = putOld(index) // It is refused if the later write precedes it.
+				}
+			})
+			for index := range keyCount {
+				info, err := gateway.Head(background, simcluster.Bucket, fmt.Sprint("slide/", index))
+				if r.Require(err); isAcknowledged[index] && info.Size != len("later") {
+					r.T.Errorf("%s: the acknowledged put of key %d is lost", name, index)
+				}
+			}
+		})
+	}
 }
