@@ -806,7 +806,9 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [One prefix delete deleted a key twice, and so an acknowledged put](bugs/write-ordering/prefix-delete-applied-twice.md)
 - [`DeletePrefix` returned too low a count, and no error](bugs/write-ordering/prefix-delete-undercounts.md)
 - [Two self-copies both passed `x-amz-copy-source-if-unmodified-since`](bugs/write-ordering/racing-self-copies.md)
+- [A harmless retry made a later write succeed without effect](bugs/write-ordering/repetition-supersedes-later-write.md)
 - [A PUT that nginx resent got 503, although its tile was stored](bugs/write-ordering/resent-put-reported-as-refused.md)
+- [A gateway's resend counted as a further attempt of its caller](bugs/write-ordering/resent-rpc-counts-as-an-attempt.md)
 - [An SDK's retry after an hour was a new call (narrowed; the rest is proved)](bugs/write-ordering/retry-after-the-history.md)
 - [A retry of the AWS CLI deleted a later tile](bugs/write-ordering/retry-without-an-id.md)
 - [A second pause, or pipelining, hid a request's wait (A11, row 2)](bugs/write-ordering/second-pause-hides-wait.md)

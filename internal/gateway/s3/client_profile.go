@@ -2,6 +2,7 @@ package s3
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,9 +27,11 @@ type retryProfile struct {
 	isUnknown, isCommand bool
 }
 
-// unknownProfile describes any other client without an ID, and a proxy that resends its requests. The count is the highest
-// default of the common S3 libraries. Such a client may open a connection for each call, and never retry.
-var unknownProfile = retryProfile{product: "unknown", maxAttemptCount: 11, needsFailure: true, isUnknown: true}
+// libraryProducts are the other clients that can retry by themselves. A client that never does would get errors from libraryProfile.
+var libraryProducts = []string{"minio-", "object_store/", "GDAL/", "curl/", "aws-sdk-", "Botocore/"}
+
+// libraryProfile describes libraryProducts, whose attempts are unknown. They may open a connection for each call.
+var libraryProfile = retryProfile{product: "library", maxAttemptCount: 11, needsFailure: true, isUnknown: true}
 
 // resettingProxyHeader is set by a proxy that has one connection for each caller's, and ends it with a reset.
 const resettingProxyHeader = "x-stripeseal-closes-by-reset"
@@ -73,7 +76,7 @@ const statusUnknownOutcomeFinal = http.StatusLoopDetected
 // forkUnsafeProducts draw their IDs from a generator whose state a forked process inherits.
 var forkUnsafeProducts = []string{"aws-sdk-cpp/", "aws-sdk-rust/"}
 
-// findRetryProfile returns nil for a client that has unique IDs, or is unknown. attempt is amz-sdk-request.
+// findRetryProfile returns nil for a client that has unique IDs, or is not known to retry. attempt is amz-sdk-request.
 // isCommit means a CopyObject or a CompleteMultipartUpload.
 func findRetryProfile(userAgent, sdkID, attempt string, isCommit bool) *retryProfile {
 	if isCommit && strings.Contains(userAgent, rcloneCommitProfile.product) {
@@ -90,6 +93,9 @@ func findRetryProfile(userAgent, sdkID, attempt string, isCommit bool) *retryPro
 		if sdkID != "" && strings.Contains(userAgent, product) {
 			return &retryProfile{product: product}
 		}
+	}
+	if sdkID == "" && slices.ContainsFunc(libraryProducts, func(product string) bool { return strings.Contains(userAgent, product) }) {
+		return &libraryProfile
 	}
 	return nil
 }

@@ -49,10 +49,10 @@ func (r *request) identifyWrite() error {
 	switch {
 	case r.ticket != nil:
 		return nil
-	case profile == nil && !r.authorization.ExpiresAt.IsZero():
+	case (profile == nil || profile == &libraryProfile) && !r.authorization.ExpiresAt.IsZero():
 		profile = newPresignedProfile(r.authorization.HashSignature())
 	case profile == nil:
-		profile = &unknownProfile
+		return nil
 	}
 	// These clients keep their connections open, so only a proxy asks for a close.
 	isProxied = isProxied || r.exchange.Request.ConnectionClose()

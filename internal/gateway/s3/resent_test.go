@@ -27,18 +27,11 @@ type resendingStore struct {
 	digest            atomic.Value
 }
 
-// isIdentified leaves out a digest, whose earlier request has had its response.
-func isIdentified(ctx context.Context) bool {
-	options := router.GetWriteOptions(ctx)
-	_, isOld := options.GetSignature()
-	return isOld || options.Caller != nil && options.Caller.GetTiming().IsSignatureUnique || options.GetInvocationID().IsSet()
-}
-
 func (s *resendingStore) Put(ctx context.Context, bucket string, source client.Tile) (client.Info, error) {
 	s.digest.Store(router.GetWriteOptions(ctx).GetDigest())
 	s.invocationID.Store(router.GetWriteOptions(ctx).GetInvocationID())
 	hash, _ := router.GetWriteOptions(ctx).GetSignature()
-	if s.signatureHash.Store(hash); isIdentified(ctx) {
+	if s.signatureHash.Store(hash); router.GetWriteOptions(ctx).IsCopyDetectable() {
 		return client.Info{}, client.ErrUnknownOutcome
 	}
 	return s.fakeStore.Put(ctx, bucket, source)
@@ -53,7 +46,7 @@ func (s *resendingStore) Delete(ctx context.Context, bucket, key string) error {
 }
 
 func (s *resendingStore) DeleteIf(ctx context.Context, bucket, key string, condition client.Condition) error {
-	if isIdentified(ctx) {
+	if router.GetWriteOptions(ctx).IsCopyDetectable() {
 		return client.ErrUnknownOutcome
 	}
 	return s.fakeStore.DeleteIf(ctx, bucket, key, condition)
@@ -143,11 +136,11 @@ func TestEqualSignatureIsACopyOnlyBehindAProxy(t *testing.T) {
 	checkEqual(t, "HTTP/1.0 is left to the shard", strings.Contains(gateway.sendText(head).body, "InternalError"), true)
 }
 
-func TestEveryWriteWithoutAnIDHasADigest(t *testing.T) {
+func TestWriteOfARetryingClientHasADigest(t *testing.T) {
 	gateway, store := startResendingGateway(t)
-	for userAgent, isUnknown := range map[string]bool{"curl/8.0": true, "": true, "aws-cli/2.34.24": false} {
+	for userAgent, isUnknown := range map[string]bool{"curl/8.0": true, "MinIO (linux; amd64) minio-go/v7.0.90": true, "aws-cli/2.34.24": false} {
 		getDigest := func(content string) protocol.RequestDigest {
-			gateway.checkRequest("200", adminKey, "PUT", "/tiles/k", content, "user-agent: "+userAgent)
+			gateway.checkRequest("500 InternalError", adminKey, "PUT", "/tiles/k", content, "user-agent: "+userAgent)
 			return store.digest.Load().(protocol.RequestDigest)
 		}
 		first := getDigest("a")

@@ -1,9 +1,9 @@
 package sequencer
 
 import (
-	"crypto/md5"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"slices"
 	"sync"
 	"sync/atomic"

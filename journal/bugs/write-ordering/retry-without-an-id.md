@@ -61,7 +61,7 @@ The fixer of writes, a model, took these from the list of limits. A tester, a mo
 
 | How it showed | Fix | Test |
 |---|---|---|
-| The retry of `curl --retry`, or a proxy's immediate copy, undid a later write. | Every S3 write without an ID or a ticket has a digest. A response of an unknown client is in doubt only with evidence of a loss. | `curl` in `check_retries.py` |
+| The retry of `curl --retry` undid a later write. | Libraries that can retry have a digest, and their response is in doubt only with evidence of a loss. Only curl was run; the other names are from memory. | `curl` in `check_retries.py` |
 | The retry of `aws s3 rb` deleted a later bucket. That of a lifecycle rule replaced a later one. | The control leader keeps digests too, and shares package `retries` with the shards. A new leader has the last 256 from the stored request IDs. | `TestUnmarkedRetryOfABucketChangeUndoesNothing` |
 | `AWS_MAX_ATTEMPTS=5` undid a later write with its fourth attempt. | If the gateway has seen the caller wait, attempts on one connection are refused up to 30. A repeated command has a new connection. | `raised-aws` in `check_retries.py` |
 | `haproxy-affinity.cfg` hid a lost response: 8 of 9 retries undid a delete. | Writes without an ID have a backend with `http-reuse never`: 0 of 6 for the CLI and s5cmd, and 1 or 2 of 3 for an unknown client. | `check_writes_without_an_id` |
@@ -71,6 +71,8 @@ The fixer of writes, a model, took these from the list of limits. A tester, a mo
 
 What failed on the way:
 
+- **A digest for every client,** in 7243a8aa. It stopped every retry that was tried, but `TestRunFaults` failed: its callers never retry, and delete contended keys. 416 of their requests got 500, also between the faults,
+  where the guarantees allow none. So the rule needs a `User-Agent` that can retry. "Unknown client" below, and in the code, means such a library, whose number of attempts is unknown.
 - **Any reset as evidence, for unknown clients.** HAProxy resets the connections that it no longer needs. With one connection for each call, 16 of 48 ordinary puts and deletes got 500 behind the new backend.
   Behind a default HTTP configuration, 18 of 48 did with 2 s of doubt, and 9 with none. A reset now counts only after the key's change, and not behind an HTTP proxy, which the lower case of `host` shows too. 0 of 48 then failed on each of five routes.
 - **500 for rclone's copies.** It had not given up after ten minutes, so a second call would have taken longer. It does not retry 508.
@@ -83,6 +85,8 @@ Eight threads that raced on four keys without retries had no error in 3,432 requ
 
 Each proof has two runs in which all nodes get the same bytes at the same times. In X the request is a retry, and must not be applied. In Y it is a new call of a caller that has had its response.
 
+- **Any other client.** A delete is applied, its gateway dies, the key is put, and an equal delete arrives. In X that is the retry. In Y the first caller has given up, and another one deletes, as in `TestRunFaults`.
+  X forbids applying it, and Y forbids an error, since only one machine has failed, and forbids a success without effect. So one guarantee must yield, and only a sign of a retrying client says which.
 - **More attempts.** Let a server apply the Nth equal request after a response in doubt, for any N. Y needs some such N, or a call could never be repeated. In X the client has N + 1 attempts and opens a connection for each,
   as it does when its gateway has died; in Y it has one attempt, and is run N times. Nothing in a request of these clients numbers it. So only the choice of N is left, and each further refusal fails one more ordinary command.
 - **A proxy that loses the response.** It acknowledges the response and then reuses or closes the connection, in X as in Y. The gateway would have to doubt every response. That was measured above: 823 of 1,544 deletes got 500 for only the last response of each connection.
