@@ -174,6 +174,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Three flags refused `30d`, `010` was 8, and a replacement lacked the balancer's name](bugs/access/flag-values-and-shared-names.md)
 - [A flood of connections closed those of other callers (row 52)](bugs/access/flood-closes-other-connections.md)
 - [Clocks that were set back reopened Zarr's grace time under a lock](bugs/access/grace-time-reopens.md)
+- [Handlers could be added without an audit record, a quota check or a memory limit](bugs/access/handlers-without-audit-or-limit.md)
 - [Any credential read directory names from the shard boundaries](bugs/access/map-shows-foreign-names.md)
 - [During an upgrade, `--expires` made a credential that never expired](bugs/access/mixed-release-drops-credential-expiry.md)
 - [Concurrent object lock calls shortened a retention](bugs/access/object-lock-race.md)

@@ -190,6 +190,7 @@ func Start(config Config) (*Node, error) {
 	node.startAudit()
 	status.UsageSource{
 		Scheduler: config.Scheduler, Transport: config.Transport, Maps: node.Agent, AuthorizeAdmin: node.Agent.AuthorizeWithLease, AddUsage: node.Shards.AddUsage,
+		Audit: config.Audit,
 	}.Serve(clientServer)
 	if config.OnJoined != nil {
 		config.OnJoined(node.Agent)
@@ -197,7 +198,7 @@ func Start(config Config) (*Node, error) {
 	clientServer.Register(config.Server)
 	node.counters = startCounterWriter(&node.config)
 	rpc.HandleJSONFrom(config.Server, rpc.MethodGetReport, control.AuditDenials(config.Audit, audit.ActionReadStatus, node.handleGetReport))
-	rpc.HandleJSON(config.Server, rpc.MethodEstimateRebalance, node.handleEstimateRebalance)
+	rpc.HandleJSONFrom(config.Server, rpc.MethodEstimateRebalance, control.AuditDenials(config.Audit, audit.ActionReadStatus, node.handleEstimateRebalance))
 	rpc.HandleJSON(config.Server, rpc.MethodGetQuotaUsage, node.handleGetQuotaUsage)
 	node.Agent.Start(node)
 	config.Scheduler.Go(node.runQuotaChecks)

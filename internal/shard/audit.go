@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // A leader records the requests of Go clients, and lifecycle expiry. A gateway records those of its own callers.
@@ -85,7 +86,7 @@ func (s *Service) recordRead(sender caller, request *protocol.ReadRequest, resul
 }
 
 // recordRequest records any other request that has ended with response, or with err.
-func (s *Service) recordRequest(sender caller, request any, response codec.Encodable, err error) {
+func (s *Service) recordRequest(sender caller, method rpc.Method, request any, response codec.Encodable, err error) {
 	if sender.accessKey == "" {
 		return
 	}
@@ -102,6 +103,7 @@ func (s *Service) recordRequest(sender caller, request any, response codec.Encod
 	isDenied := outcome == audit.OutcomeDenied
 	if filter := findChangeFilter(request); filter != nil {
 		addPrefix(audit.ActionList, filter.Bucket, filter.Prefix)
+		return
 	}
 	switch request := request.(type) {
 	case *protocol.WriteRequest:
@@ -118,18 +120,6 @@ func (s *Service) recordRequest(sender caller, request any, response codec.Encod
 		if !request.IsForDelete {
 			addPrefix(audit.ActionList, request.Bucket, request.Prefix)
 		} else if isDenied {
-			addPrefix(audit.ActionDelete, request.Bucket, request.Prefix)
-		}
-	case *protocol.DeletePrefixRequest:
-		if isDenied {
-			addPrefix(audit.ActionDelete, request.Bucket, request.Prefix)
-		}
-	case *protocol.DeleteLocalitiesRequest:
-		if isDenied {
-			addPrefix(audit.ActionDelete, request.Bucket, request.Prefix)
-		}
-	case *protocol.FencePrefixRequest:
-		if isDenied {
 			addPrefix(audit.ActionDelete, request.Bucket, request.Prefix)
 		}
 	case *protocol.RestoreRequest:
@@ -161,7 +151,29 @@ func (s *Service) recordRequest(sender caller, request any, response codec.Encod
 				s.Audit.WaitForActs()
 			}
 		}
+	default:
+		if policy, _ := rpc.GetPolicy(method); isDenied {
+			bucket, prefix := findAuditedPrefix(request)
+			addPrefix(audit.Action(policy.AuditAction), bucket, prefix)
+		}
 	}
+}
+
+// findAuditedPrefix returns what a request selects, if only its denial is recorded.
+func findAuditedPrefix(request any) (bucket, prefix string) {
+	switch request := request.(type) {
+	case *protocol.DeletePrefixRequest:
+		return request.Bucket, request.Prefix
+	case *protocol.DeleteLocalitiesRequest:
+		return request.Bucket, request.Prefix
+	case *protocol.FencePrefixRequest:
+		return request.Bucket, request.Prefix
+	case *protocol.ManifestRequest:
+		return request.Bucket, request.Key
+	case *protocol.FenceBucketRequest:
+		return request.Bucket, ""
+	}
+	return "", ""
 }
 
 // recordWrite needs response only with audit.OutcomeOK.

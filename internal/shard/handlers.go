@@ -114,7 +114,7 @@ func handle[Server, T any, Request decodable[T]](s *Service, method rpc.Method, 
 		request.Decode(reader)
 		if reader.Err() == nil {
 			response, err = serve(getServer(current), sender, request)
-			s.recordRequest(sender, request, response, err)
+			s.recordRequest(sender, method, request, response, err)
 		}
 		header := current.describeOutcome(err)
 		if err != nil {

@@ -64,6 +64,11 @@ func (s *Service) serveRelayed(origin rpc.Sender, reader *wire.Reader) [][]byte 
 	case origin.AccessKey != "" && method&rpc.Public == 0:
 		return encodeResponse(protocol.Header{Status: protocol.StatusDenied, Message: "only nodes may use the relayed method"}, nil)
 	}
+	size, isAdmitted := s.relayedMemory.Reserve(method, 0)
+	if !isAdmitted {
+		return encodeResponse(protocol.Header{Status: protocol.StatusOverloaded, Message: "too many relayed calls of the method are running"}, nil)
+	}
+	defer s.relayedMemory.Release(method, size)
 	return handler(shard, origin, reader)
 }
 

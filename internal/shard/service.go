@@ -115,6 +115,8 @@ type Service struct {
 	refusals       refusalMonitor
 	ordering       *ordering.Node
 	handlers       map[rpc.Method]shardHandler
+	// relayedMemory limits the relayed calls, as the rpc.Server limits the direct ones.
+	relayedMemory rpc.WorkMemory
 
 	mutex    sync.RWMutex
 	replicas map[clustermap.ShardID]*shardReplica

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
@@ -22,7 +23,7 @@ func (a *Agent) addHandlers() {
 	rpc.HandleJSON(server, rpc.MethodAnnounce, a.handleAnnouncement)
 	server = a.config.ClientServer
 	rpc.HandleJSONFrom(server, rpc.MethodAdminister, a.auditAdminRequest)
-	rpc.HandleJSON(server, rpc.MethodRecordCounters, a.handleCounters)
+	rpc.HandleJSONFrom(server, rpc.MethodRecordCounters, AuditDenials(a.config.Audit, audit.ActionReadStatus, a.handleCounters))
 	rpc.HandleJSON(server, rpc.MethodGetMap, a.handleGetMap)
 	rpc.HandleJSONFrom(server, rpc.MethodUpdateFollower, a.auditFollowerRequest)
 	rpc.HandleJSONFrom(server, rpc.MethodListLegalHolds, a.auditLegalHoldListing)

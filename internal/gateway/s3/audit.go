@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/gateway/sigv4"
 	"stripeseal/internal/monitoring/audit"
 )
@@ -91,10 +92,13 @@ func (r *request) recordAudit(ended outcome) {
 		event.Action, event.Slide, event.IsPrefix = audit.ActionWrite, r.key, true
 	case r.key != "":
 		event.Action, event.Slide = r.describeTileRequest(ended)
-	case r.operation != nil && slices.Contains([]string{compareParameter, rangesParameter, slideStatesParameter}, r.operation.subresource):
-		event.Action, event.IsPrefix = audit.ActionList, true
 	case r.Method == http.MethodPost:
 		event.Action, event.Slide, event.IsPrefix = audit.ActionDelete, r.Query.Get(fencePrefixParameter), true
+		if selected := r.findOperation(); selected != nil {
+			event.Action = selected.auditAction
+		}
+	case r.Query.Has(auditLogParameter) && r.isRead() && ended == outcomeDenied:
+		event.Action, event.Bucket = audit.ActionRead, tile.AuditBucket
 	case r.isRead() && (ended == outcomeDenied || r.operation != nil && slices.Contains(r.operation.parameters, "prefix")):
 		event.Action, event.Slide, event.IsPrefix = audit.ActionList, r.Query.Get("prefix"), r.bucket != ""
 	case r.isRead():

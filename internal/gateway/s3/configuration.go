@@ -89,7 +89,7 @@ func (r *request) readAuditLog() error {
 		r.server.config.Audit.Add(&audit.Event{Caller: r.audit.caller, Action: audit.ActionRead, Outcome: audit.OutcomeOK, Bucket: tile.AuditBucket}, 1)
 		return r.writeBody("application/octet-stream", batch)
 	}
-	listed, err := r.server.store.List(r.connection.ctx, tile.AuditBucket, client.ListOptions{StartAfter: r.Query.Get("start-after"), Limit: auditKeyPageSize})
+	listed, err := r.listPage(tile.AuditBucket, client.ListOptions{StartAfter: r.Query.Get("start-after"), Limit: auditKeyPageSize})
 	if err != nil {
 		return err
 	}

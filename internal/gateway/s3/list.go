@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"context"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/xml"
@@ -78,13 +77,11 @@ func (r *request) listTiles() error {
 		return err
 	}
 	var page client.ListPage
-	err = r.listWithWorkMemory(options.Limit*infoMemory, reserveTimeout, r.bucket, options, func(ctx context.Context) (err error) {
-		if options.Limit == 0 {
-			return r.headBucket()
-		}
-		page, err = r.server.store.List(ctx, r.bucket, options)
-		return err
-	})
+	if options.Limit == 0 {
+		err = r.headBucket()
+	} else {
+		page, err = r.listPage(r.bucket, options)
+	}
 	if err != nil {
 		return err
 	}

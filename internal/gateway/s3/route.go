@@ -7,6 +7,7 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/gateway/sigv4"
+	"stripeseal/internal/monitoring/audit"
 )
 
 type resourceKind int
@@ -32,6 +33,9 @@ type operation struct {
 	getBodyLimit func(*request) int64
 	// handle is nil for GetObject and HeadObject, which connection.startRead answers.
 	handle func(*request) error
+	// auditAction is that of a denied request. TestOperationsAreAuditedAndMetered checks it, and the handler's memory.
+	// No operation needs a quota class, because a shard's leader checks each write.
+	auditAction audit.Action
 }
 
 var (
@@ -45,51 +49,51 @@ var (
 // operations is searched in order, so the entries with a subresource precede their defaults.
 var operations = []operation{
 	// The archive reads are first, because a token permits any request that has their subresource.
-	{tileResource, http.MethodGet, archiveParameter, prefixArchiveParameters, "", nil, (*request).getPrefixArchive},
-	{bucketResource, http.MethodGet, archiveParameter, prefixArchiveParameters, "", nil, (*request).getPrefixArchive},
-	{bucketResource, http.MethodPost, archiveParameter, keyArchiveParameters, "", limitTo(maxKeyListSize), (*request).getKeyArchive},
+	{tileResource, http.MethodGet, archiveParameter, prefixArchiveParameters, "", nil, (*request).getPrefixArchive, audit.ActionRead},
+	{bucketResource, http.MethodGet, archiveParameter, prefixArchiveParameters, "", nil, (*request).getPrefixArchive, audit.ActionRead},
+	{bucketResource, http.MethodPost, archiveParameter, keyArchiveParameters, "", limitTo(maxKeyListSize), (*request).getKeyArchive, audit.ActionRead},
 
-	{tileResource, http.MethodPost, uploadsParameter, nil, clustermap.VerbWrite, nil, (*request).createUpload},
-	{tileResource, http.MethodPut, uploadIDParameter, []string{partNumberParameter}, clustermap.VerbWrite, (*request).getPutLimit, (*request).uploadPart},
-	{tileResource, http.MethodPost, uploadIDParameter, nil, clustermap.VerbWrite, limitTo(maxCompleteDocumentSize), (*request).completeUpload},
-	{tileResource, http.MethodDelete, uploadIDParameter, nil, clustermap.VerbWrite, nil, (*request).abortUpload},
-	{tileResource, http.MethodGet, uploadIDParameter, listPartsParameters, clustermap.VerbWrite, nil, (*request).listParts},
-	{bucketResource, http.MethodGet, uploadsParameter, listUploadsParameters, "", nil, (*request).listUploads},
+	{tileResource, http.MethodPost, uploadsParameter, nil, clustermap.VerbWrite, nil, (*request).createUpload, audit.ActionUpload},
+	{tileResource, http.MethodPut, uploadIDParameter, []string{partNumberParameter}, clustermap.VerbWrite, (*request).getPutLimit, (*request).uploadPart, audit.ActionUpload},
+	{tileResource, http.MethodPost, uploadIDParameter, nil, clustermap.VerbWrite, limitTo(maxCompleteDocumentSize), (*request).completeUpload, audit.ActionWrite},
+	{tileResource, http.MethodDelete, uploadIDParameter, nil, clustermap.VerbWrite, nil, (*request).abortUpload, audit.ActionUpload},
+	{tileResource, http.MethodGet, uploadIDParameter, listPartsParameters, clustermap.VerbWrite, nil, (*request).listParts, audit.ActionUpload},
+	{bucketResource, http.MethodGet, uploadsParameter, listUploadsParameters, "", nil, (*request).listUploads, audit.ActionList},
 
-	{tileResource, http.MethodGet, "tagging", nil, clustermap.VerbRead, nil, (*request).getTagging},
-	{tileResource, http.MethodGet, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil},
-	{tileResource, http.MethodPut, extractParameter, []string{completeParameter, overwriteParameter}, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
-	{tileResource, http.MethodPut, "", append([]string{completeParameter, slideVersionParameter}, ticketParameters...), clustermap.VerbWrite, (*request).getPutLimit, (*request).putTile},
-	{tileResource, http.MethodHead, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil},
-	{tileResource, http.MethodDelete, "", ticketParameters, clustermap.VerbDelete, nil, (*request).deleteTile},
+	{tileResource, http.MethodGet, "tagging", nil, clustermap.VerbRead, nil, (*request).getTagging, audit.ActionRead},
+	{tileResource, http.MethodGet, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil, audit.ActionRead},
+	{tileResource, http.MethodPut, extractParameter, []string{completeParameter, overwriteParameter}, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive, audit.ActionWrite},
+	{tileResource, http.MethodPut, "", append([]string{completeParameter, slideVersionParameter}, ticketParameters...), clustermap.VerbWrite, (*request).getPutLimit, (*request).putTile, audit.ActionWrite},
+	{tileResource, http.MethodHead, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil, audit.ActionRead},
+	{tileResource, http.MethodDelete, "", ticketParameters, clustermap.VerbDelete, nil, (*request).deleteTile, audit.ActionDelete},
 
-	{bucketResource, http.MethodGet, changesParameter, changesParameters, "", nil, (*request).readChanges},
-	{bucketResource, http.MethodGet, configurationParameter, []string{publicKeyParameter}, "", nil, (*request).getConfiguration},
-	{bucketResource, http.MethodGet, auditLogParameter, []string{"start-after", "key"}, "", nil, (*request).readAuditLog},
-	{bucketResource, http.MethodGet, originsParameter, []string{"prefix"}, "", nil, (*request).listOrigins},
-	{bucketResource, http.MethodGet, "location", nil, "", nil, (*request).getLocation},
-	{bucketResource, http.MethodGet, "versioning", nil, "", nil, (*request).getVersioning},
-	{bucketResource, http.MethodGet, "lifecycle", nil, clustermap.VerbAdmin, nil, (*request).getLifecycle},
-	{bucketResource, http.MethodGet, "cors", nil, clustermap.VerbAdmin, nil, (*request).getCORS},
-	{bucketResource, http.MethodGet, objectLockParameter, nil, "", nil, (*request).getObjectLock},
-	{bucketResource, http.MethodGet, "", listParameters, "", nil, (*request).listTiles},
-	{bucketResource, http.MethodHead, "", nil, "", nil, (*request).describeBucket},
-	{bucketResource, http.MethodPost, issueTicketParameter, []string{preparePutsParameter}, "", limitTo(maxKeyListSize), (*request).issueTicket},
-	{bucketResource, http.MethodPost, compareParameter, nil, "", limitTo(maxKeyListSize), (*request).compareETags},
-	{bucketResource, http.MethodPost, slideStatesParameter, nil, "", limitTo(maxKeyListSize), (*request).readSlideStates},
-	{bucketResource, http.MethodPost, rangesParameter, nil, "", limitTo(maxRangesSize), (*request).listSlideRanges},
-	{bucketResource, http.MethodPost, fencePrefixParameter, nil, "", nil, (*request).fencePrefix},
-	{bucketResource, http.MethodPost, "delete", ticketParameters, "", limitTo(maxDeleteDocumentSize), (*request).deleteTiles},
-	{bucketResource, http.MethodPut, extractParameter, append([]string{completeParameter, overwriteParameter}, ticketParameters...), clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
-	{bucketResource, http.MethodPut, "lifecycle", nil, clustermap.VerbAdmin, limitTo(maxLifecycleDocumentSize), (*request).putLifecycle},
-	{bucketResource, http.MethodPut, "cors", nil, clustermap.VerbAdmin, limitTo(maxDocumentSize), (*request).putCORS},
-	{bucketResource, http.MethodPut, objectLockParameter, nil, clustermap.VerbAdmin, limitTo(maxDocumentSize), (*request).putObjectLock},
-	{bucketResource, http.MethodPut, "", []string{strictTicketParameter}, "", limitTo(maxDocumentSize), (*request).createBucket},
-	{bucketResource, http.MethodDelete, "lifecycle", nil, clustermap.VerbAdmin, nil, (*request).deleteLifecycle},
-	{bucketResource, http.MethodDelete, "cors", nil, clustermap.VerbAdmin, nil, (*request).deleteCORS},
-	{bucketResource, http.MethodDelete, "", nil, clustermap.VerbAdmin, nil, (*request).deleteBucket},
+	{bucketResource, http.MethodGet, changesParameter, changesParameters, "", nil, (*request).readChanges, audit.ActionList},
+	{bucketResource, http.MethodGet, configurationParameter, []string{publicKeyParameter}, "", nil, (*request).getConfiguration, audit.ActionList},
+	{bucketResource, http.MethodGet, auditLogParameter, []string{"start-after", "key"}, "", nil, (*request).readAuditLog, audit.ActionRead},
+	{bucketResource, http.MethodGet, originsParameter, []string{"prefix"}, "", nil, (*request).listOrigins, audit.ActionList},
+	{bucketResource, http.MethodGet, "location", nil, "", nil, (*request).getLocation, audit.ActionList},
+	{bucketResource, http.MethodGet, "versioning", nil, "", nil, (*request).getVersioning, audit.ActionList},
+	{bucketResource, http.MethodGet, "lifecycle", nil, clustermap.VerbAdmin, nil, (*request).getLifecycle, audit.ActionList},
+	{bucketResource, http.MethodGet, "cors", nil, clustermap.VerbAdmin, nil, (*request).getCORS, audit.ActionList},
+	{bucketResource, http.MethodGet, objectLockParameter, nil, "", nil, (*request).getObjectLock, audit.ActionList},
+	{bucketResource, http.MethodGet, "", listParameters, "", nil, (*request).listTiles, audit.ActionList},
+	{bucketResource, http.MethodHead, "", nil, "", nil, (*request).describeBucket, audit.ActionList},
+	{bucketResource, http.MethodPost, issueTicketParameter, []string{preparePutsParameter}, "", limitTo(maxKeyListSize), (*request).issueTicket, audit.ActionWrite},
+	{bucketResource, http.MethodPost, compareParameter, nil, "", limitTo(maxKeyListSize), (*request).compareETags, audit.ActionList},
+	{bucketResource, http.MethodPost, slideStatesParameter, nil, "", limitTo(maxKeyListSize), (*request).readSlideStates, audit.ActionList},
+	{bucketResource, http.MethodPost, rangesParameter, nil, "", limitTo(maxRangesSize), (*request).listSlideRanges, audit.ActionList},
+	{bucketResource, http.MethodPost, fencePrefixParameter, nil, "", nil, (*request).fencePrefix, audit.ActionDelete},
+	{bucketResource, http.MethodPost, "delete", ticketParameters, "", limitTo(maxDeleteDocumentSize), (*request).deleteTiles, audit.ActionDelete},
+	{bucketResource, http.MethodPut, extractParameter, append([]string{completeParameter, overwriteParameter}, ticketParameters...), clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive, audit.ActionWrite},
+	{bucketResource, http.MethodPut, "lifecycle", nil, clustermap.VerbAdmin, limitTo(maxLifecycleDocumentSize), (*request).putLifecycle, audit.ActionSetLifecycle},
+	{bucketResource, http.MethodPut, "cors", nil, clustermap.VerbAdmin, limitTo(maxDocumentSize), (*request).putCORS, audit.ActionSetCORS},
+	{bucketResource, http.MethodPut, objectLockParameter, nil, clustermap.VerbAdmin, limitTo(maxDocumentSize), (*request).putObjectLock, audit.ActionSetBucket},
+	{bucketResource, http.MethodPut, "", []string{strictTicketParameter}, "", limitTo(maxDocumentSize), (*request).createBucket, audit.ActionCreateBucket},
+	{bucketResource, http.MethodDelete, "lifecycle", nil, clustermap.VerbAdmin, nil, (*request).deleteLifecycle, audit.ActionSetLifecycle},
+	{bucketResource, http.MethodDelete, "cors", nil, clustermap.VerbAdmin, nil, (*request).deleteCORS, audit.ActionSetCORS},
+	{bucketResource, http.MethodDelete, "", nil, clustermap.VerbAdmin, nil, (*request).deleteBucket, audit.ActionDeleteBucket},
 
-	{serviceResource, http.MethodGet, "", []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, "", nil, (*request).listBuckets},
+	{serviceResource, http.MethodGet, "", []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, "", nil, (*request).listBuckets, audit.ActionList},
 }
 
 // subresources names every query parameter that selects an operation.

@@ -84,3 +84,12 @@ func (r *request) listWithWorkMemory(size int, timeout time.Duration, bucket str
 	}
 	return r.readWithWorkMemory(size, timeout, list)
 }
+
+// listPage lists one page of bucket, whose options.Limit is above 0. The request then holds its work memory.
+func (r *request) listPage(bucket string, options client.ListOptions) (page client.ListPage, err error) {
+	err = r.listWithWorkMemory(options.Limit*infoMemory, reserveTimeout, bucket, options, func(ctx context.Context) (err error) {
+		page, err = r.server.store.List(ctx, bucket, options)
+		return err
+	})
+	return page, err
+}

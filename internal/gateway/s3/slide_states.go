@@ -67,11 +67,12 @@ func (r *request) countOtherSubdirectories(directories []string) ([]int, error) 
 			continue
 		}
 		isParent[directory] = false
-		page, err := r.server.store.List(r.connection.ctx, r.bucket, client.ListOptions{Prefix: directory, Delimiter: "/"})
+		page, err := r.listPage(r.bucket, client.ListOptions{Prefix: directory, Delimiter: "/", Limit: maxListCount})
 		if err != nil {
 			return nil, err
 		}
 		counts[index] = len(slices.DeleteFunc(page.CommonPrefixes, func(name string) bool { return isNamed[name] }))
+		r.connection.releaseWorkMemory()
 	}
 	return counts, nil
 }

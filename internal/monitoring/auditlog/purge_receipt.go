@@ -18,6 +18,10 @@ func (w *Writer) logPurge(sender rpc.Sender, receipt protocol.PurgeReceipt) (pro
 	clusterMap := w.GetMap()
 	credential := clusterMap.Credentials[sender.AccessKey]
 	if sender.AccessKey != "" && !credential.Allows(clustermap.VerbAdmin, receipt.Bucket, receipt.Prefix) {
+		w.Recorder.AddAct(audit.Event{
+			Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionPurge, Outcome: audit.OutcomeDenied,
+			Bucket: receipt.Bucket, Slide: receipt.Prefix, IsPrefix: true,
+		}, nil)
 		return receipt, errors.New("access denied: the credential may not purge this prefix")
 	}
 	if len(receipt.ID) > maxReceiptIDLength || len(receipt.Prefix) > tile.MaxKeyLength || len(receipt.Bucket) > tile.MaxKeyLength ||

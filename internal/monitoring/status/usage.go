@@ -17,6 +17,8 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/shard"
 	"stripeseal/internal/transport/rpc"
 )
@@ -80,6 +82,7 @@ type UsageSource struct {
 	Scheduler sched.Scheduler
 	Transport rpc.Transport
 	Maps      clustermap.Source
+	Audit     *audit.Recorder
 	// AuthorizeAdmin is that of control.Agent, and AddUsage that of shard.Service.
 	AuthorizeAdmin func(accessKey, bucket string) error
 	AddUsage       func(sum shard.UsageByBucket, id clustermap.ShardID, keys tile.Range) bool
@@ -87,18 +90,20 @@ type UsageSource struct {
 
 // Serve adds the handler that Collect needs for the usage of buckets.
 func (s UsageSource) Serve(server rpc.Server) {
-	rpc.HandleJSON(server, rpc.MethodSumUsage, func(accessKey string, targets []usageTarget) (shard.UsageByBucket, error) {
-		if err := s.AuthorizeAdmin(accessKey, ""); err != nil || len(targets) == 0 {
-			return nil, err
+	rpc.HandleJSONFrom(server, rpc.MethodSumUsage, control.AuditDenials(s.Audit, audit.ActionReadStatus, s.sumUsage))
+}
+
+func (s UsageSource) sumUsage(accessKey string, targets []usageTarget) (shard.UsageByBucket, error) {
+	if err := s.AuthorizeAdmin(accessKey, ""); err != nil || len(targets) == 0 {
+		return nil, err
+	}
+	sum := shard.UsageByBucket{}
+	for id, keys := range targets[0].Shards {
+		if !s.AddUsage(sum, id, keys) {
+			return nil, errUsageUnknown
 		}
-		sum := shard.UsageByBucket{}
-		for id, keys := range targets[0].Shards {
-			if !s.AddUsage(sum, id, keys) {
-				return nil, errUsageUnknown
-			}
-		}
-		return sum, usageCollector{s.Scheduler, s.Transport, s.Maps.GetMap()}.addTargets(context.Background(), sum, targets[1:])
-	})
+	}
+	return sum, usageCollector{s.Scheduler, s.Transport, s.Maps.GetMap()}.addTargets(context.Background(), sum, targets[1:])
 }
 
 // listUsageTargets needs a report of every shard.

@@ -35,6 +35,7 @@ type dispatcher struct {
 	tableMutex sync.Mutex
 	table      atomic.Pointer[handlerTable]
 	classes    [trafficClassCount]trafficClass
+	workMemory WorkMemory
 	workers    workerPool
 }
 
@@ -42,17 +43,21 @@ type trafficClass struct {
 	handlerCount, handlerBytes atomic.Int64
 }
 
-// admission is one request's share of its trafficClass.
+// admission is one request's share of its trafficClass and of workMemory.
 type admission struct {
 	handler callHandler
 	class   *trafficClass
 	size    int64
 	method  Method
+
+	workMemory *WorkMemory
+	workSize   int64
 }
 
 func (a admission) release() {
 	a.class.handlerCount.Add(-1)
 	a.class.handlerBytes.Add(-a.size)
+	a.workMemory.Release(a.method, a.workSize)
 }
 
 // Handle implements Server.
@@ -80,8 +85,11 @@ func (d *dispatcher) HandleMessage(method Method, handler MessageHandler) {
 	d.addHandler(method, func(table *handlerTable) { table.messages[method] = handler })
 }
 
-// addHandler panics if method has a handler, which update would otherwise replace.
+// addHandler panics if method has a handler, which update would otherwise replace, or if it is public and has no Policy.
 func (d *dispatcher) addHandler(method Method, update func(table *handlerTable)) {
+	if _, isComplete := GetPolicy(method); method&Public != 0 && !isComplete {
+		panic(fmt.Sprintf("rpc: the public method %d needs an audit action, a quota class and a memory cost in policies", method&^(Public|Bulk)))
+	}
 	d.tableMutex.Lock()
 	defer d.tableMutex.Unlock()
 	table := &handlerTable{map[Method]callHandler{}, map[Method]MessageHandler{}}
@@ -111,12 +119,16 @@ func (d *dispatcher) hasPublicHandler() bool {
 
 // admitRequest returns an admission, or the kind of the refusal.
 func (d *dispatcher) admitRequest(method Method, size int) (admission, frameKind) {
-	admitted := admission{d.table.Load().calls[method], &d.classes[method>>trafficClassShift], int64(size), method}
+	admitted := admission{d.table.Load().calls[method], &d.classes[method>>trafficClassShift], int64(size), method, &d.workMemory, 0}
 	if admitted.handler == nil {
 		return admission{}, frameNoHandler
 	}
 	count, bytes := admitted.class.handlerCount.Add(1), admitted.class.handlerBytes.Add(admitted.size)
-	if count > maxHandlerCount || bytes > maxHandlerBytes {
+	isAdmitted := count <= maxHandlerCount && bytes <= maxHandlerBytes
+	if isAdmitted {
+		admitted.workSize, isAdmitted = d.workMemory.Reserve(method, size)
+	}
+	if !isAdmitted {
 		admitted.release()
 		return admission{}, frameOverloaded
 	}

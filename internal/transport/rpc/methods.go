@@ -2,7 +2,7 @@ package rpc
 
 // This file is the table of all methods. The flags are part of a method's value. A new method takes the next
 // free number of its block, and the value of a released method is never reused. The numbers 34, 35, 72 and 119
-// are retired.
+// are retired. A public method also needs a Policy.
 
 // Calls of clients to a shard leader: 1 to 15, 141 and 200 to 219. The messages are in package protocol.
 const (
