@@ -35,6 +35,11 @@ var (
 // isWholeDICOM reports whether content ends with a whole data element, and a whole-slide image with its pixel data. It is true for other
 // formats, and for encodings that it cannot follow.
 func isWholeDICOM(content *io.SectionReader) bool {
+	return walkDICOM(content, func(uint32, int64, uint32) bool { return true })
+}
+
+// walkDICOM is isWholeDICOM, and visits the value of each element of the top level for as long as visit returns true.
+func walkDICOM(content *io.SectionReader, visit func(tag uint32, offset int64, length uint32) bool) bool {
 	const signature = "DICM\x02\x00"
 	if written := string(readRange(content, dicomPreambleSize, min(content.Size()-dicomPreambleSize, int64(len(signature))))); written != signature {
 		// A preamble is blank, or starts a TIFF file.
@@ -67,7 +72,9 @@ func isWholeDICOM(content *io.SectionReader) bool {
 			length, offset = binary.LittleEndian.Uint32(append(readRange(content, offset, 4), 0, 0, 0, 0)), offset+4
 		}
 		if depth == 0 {
-			lastTag = tag
+			if lastTag = tag; !visit(tag, offset, length) {
+				return true
+			}
 		}
 		switch {
 		case length == undefinedLength:

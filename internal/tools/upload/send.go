@@ -34,6 +34,9 @@ func (u *uploader) uploadGroup(ctx context.Context, slides []*slide) error {
 	var files, unmarked []*file
 	var directories []*markedDirectory
 	for _, found := range slides {
+		if !u.IsSparse {
+			found.setError(found.checkConcatenations())
+		}
 		files, unmarked = append(files, found.listTiles()...), append(unmarked, found.planMarkers()...)
 		directories = append(directories, found.directories...)
 	}

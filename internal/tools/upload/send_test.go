@@ -103,3 +103,17 @@ func TestLargeFileWithAControlCharacterFailsAlone(t *testing.T) {
 	}
 	gateway.requireKeys(t, "b/\x01.bin b/_SUCCESS")
 }
+
+func TestSeriesNeedsAllFilesOfItsConcatenations(t *testing.T) {
+	encodePart := func(number uint16) string {
+		elements := "\x20\x00\x61\x91UI\x04\x001.23\x20\x00\x62\x91US\x02\x00" + encodeNumbers(number) + "\x20\x00\x63\x91US\x02\x00\x02\x00"
+		return strings.Replace(wholeDICOM, "\x28\x00\x10\x00US", elements+"\x28\x00\x10\x00US", 1)
+	}
+	gateway := startFakeGateway(t)
+	config := Config{Directory: createDirectory(t, map[string]string{"case/0.dcm": wholeDICOM, "case/1.dcm": encodePart(1)})}
+	gateway.runUpload(t, config, "")
+	gateway.requireKeys(t, "")
+	writeFiles(t, config.Directory, map[string]string{"case/2.dcm": encodePart(2)})
+	gateway.runUpload(t, config, "")
+	gateway.requireKeys(t, "case/0.dcm case/1.dcm case/2.dcm case/_SUCCESS")
+}
