@@ -85,6 +85,7 @@ type follower struct {
 	slideLimit int
 	// scanned is the rest of the running delete scan's page, or nil.
 	scanned        *client.ChangePage
+	scanCount      scanCount
 	protectedRetry protectedRetry
 	partitionWait  partitionWait
 	isCopying      bool

@@ -175,3 +175,67 @@ func (r *round) sumSlideRecords(ctx context.Context, changes []client.Change) (c
 	}
 	return count, others, err
 }
+
+// scanCount is the progress of checkScan in the directory prefix.
+type scanCount struct {
+	prefix, cursor string
+	absentCount    int64
+}
+
+// checkScan precedes a scan of directory, so that a purged mass delete suspends the deletes before the first. It counts
+// the tiles of the slides that the source lacks as a whole, until deadline. The next call continues.
+func (f *follower) checkScan(ctx context.Context, directory string, deadline time.Time) (isAdmitted bool, err error) {
+	if f.scanCount.prefix != directory {
+		f.scanCount = scanCount{prefix: directory}
+	}
+	r, err := f.newRound(ctx, roundPlan{})
+	for isFirst := true; err == nil && (isFirst || time.Now().Before(deadline)); isFirst = false {
+		var page *client.ChangePage
+		var count int64
+		if page, err = f.listDestinationSlides(ctx, directory, f.scanCount.cursor); err == nil {
+			count, err = r.countAbsentSlides(ctx, page.Changes)
+		}
+		if err != nil {
+			break
+		} else if f.scanCount.cursor, f.scanCount.absentCount = page.Cursor, f.scanCount.absentCount+count; page.HasMore {
+			continue
+		}
+		if count, f.scanCount = f.scanCount.absentCount, (scanCount{}); count > 0 {
+			err = r.checkDeletes(ctx, count)
+		}
+		if reason, isSuspension := errors.AsType[suspension](err); isSuspension {
+			f.suspendDeletes(string(reason))
+			return false, nil
+		}
+		return err == nil, err
+	}
+	return false, err
+}
+
+// countAbsentSlides returns the destination's tiles in those of slides that the source lacks. A source of version 3.0 tells none.
+func (r *round) countAbsentSlides(ctx context.Context, slides []client.Change) (count int64, err error) {
+	slides = slices.DeleteFunc(slides, func(change client.Change) bool { return change.Slide == "" })
+	for batch := range slices.Chunk(slides, tile.MaxSlideStateCount) {
+		names := make([]string, len(batch))
+		for index, change := range batch {
+			names[index] = change.Slide
+		}
+		states, err := r.Source.ReadSlideStates(ctx, names)
+		if errors.Is(err, errors.ErrUnsupported) {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		var absent []client.Change
+		for index, state := range states {
+			if state.TileCount == 0 {
+				absent = append(absent, batch[index])
+			}
+		}
+		absentCount, _, err := r.sumSlideRecords(ctx, absent)
+		if count += absentCount; err != nil {
+			return 0, err
+		}
+	}
+	return count, nil
+}

@@ -362,3 +362,19 @@ func testDeletesAfterAResetAreCounted(p *sitePair) {
 		p.t.Fatalf("the backup has kept %d of 1000 tiles, expected at least half", count)
 	}
 }
+
+// A scan would meet the limit only in its third group of slides.
+func testPurgedMassDeleteSendsNothing(p *sitePair) {
+	const slideCount = 4 * scannedSlideCount
+	configure := func(job *Follow) { job.minSuspendedCount = slideCount / 2 }
+	p.putTiles(p.main, "content", append(formatKeys("old/s%d/tile", slideCount), "kept/tile")...)
+	p.copyOnce(configure)
+	p.deletePrefix("old/")
+	_, err := p.main.store.Purge(p.t.Context(), p.bucket, "old/")
+	requireNoError(p.t, err)
+	p.startFollower(configure)
+	p.requireSuspension("lost over half")
+	if count := len(p.listVersions(p.backup, "old/")); count != slideCount {
+		p.t.Fatalf("the backup has kept %d of %d tiles, expected all", count, slideCount)
+	}
+}

@@ -122,6 +122,7 @@ func (f *follower) loadProgress(stored clustermap.FollowerProgress, presentCurso
 	for _, incomplete := range stored.IncompleteSlides {
 		f.incomplete[incomplete.Slide] = incomplete.ChangedAt
 	}
+	f.scanCount = scanCount{}
 	if stored.Cursor == "" {
 		if stored.DiscardedCursor == "" && !isNew && hasTiles {
 			f.suspendDeletes("the follower's state does not show which source its tiles are from")

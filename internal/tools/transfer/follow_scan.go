@@ -108,6 +108,11 @@ func (f *follower) scanForDeletes(ctx context.Context, deadline time.Time) error
 func (f *follower) advanceScans(ctx context.Context, scans *[]clustermap.DeleteScan, scanned **client.ChangePage, deadline time.Time) (err error) {
 	for isFirst := true; len(*scans) > 0 && (isFirst || time.Now().Before(deadline.Add(f.later.firstWait))); isFirst = false {
 		scan := (*scans)[0]
+		if isRequested := scans == &f.progress.DeleteScans; isRequested && *scanned == nil && scan.Cursor == "" && !scan.IsConfirmed {
+			if isAdmitted, err := f.checkScan(ctx, scan.Prefix, deadline); !isAdmitted {
+				return err
+			}
+		}
 		if *scanned == nil {
 			if *scanned, err = f.listDestinationSlides(ctx, scan.Prefix, scan.Cursor); err != nil {
 				return err

@@ -10,4 +10,9 @@
 
 The rounds before the limit are the same as those of an expiry that ends there, and `complete_until` promises those within seconds. So the follower must send them.
 The issue's property is that unconfirmed deletes never exceed the limit, which `TestFollow/guard` checks for restarts, purges and puts. An undelete period returns the rest.
-A purged delete could be counted whole before its first group, as a round is. That would list both sites twice for each purge, and was not built.
+
+## A purged mass delete removed tiles up to the limit
+
+`purged_mass_delete_empties_backup.py` still lost 91,000 of 125,000 tiles before the suspension, because a scan deletes group by group.
+A scan that no reset has confirmed now first counts the tiles of the slides that the source lacks as a whole, from the states of both sites (`TestFollow/whole-scan`).
+That costs one more listing of the slides, and two requests for each 1,000. Purged parts of slides, and of flat directories, are still counted as they are deleted.
