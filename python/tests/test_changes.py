@@ -197,3 +197,13 @@ def test_label_image_without_one_of_its_levels_is_incomplete(client: Client) -> 
         client.delete_batch(client.list_keys(directory))
         with pytest.raises(IncompleteSlideError, match=f"level '{level}'"):
             list(client.scan("a.zarr/", require_complete=True))
+
+
+def test_series_without_one_of_its_levels_is_incomplete(client: Client) -> None:
+    documents = {"": {"bioformats2raw.layout": 3}, "0/": {"multiscales": [{"datasets": [{"path": "s0"}]}]}}
+    tiles = {f"a.zarr/{name}.zattrs": json.dumps(document).encode() for name, document in documents.items()}
+    client.upload(tiles, complete="a.zarr")
+    with pytest.raises(IncompleteSlideError, match="level 's0'"):
+        list(client.scan("a.zarr/", require_complete=True))
+    client.upload({"a.zarr/0/s0/0": b"0"}, complete="a.zarr")
+    assert len(list(client.scan("a.zarr/", require_complete=True))) == len(tiles) + 1

@@ -263,7 +263,7 @@ func TestDownloadOfTheAWSCLIIsTemporary(t *testing.T) {
 }
 
 func TestTruncationIsRecognizedUnderEachExtension(t *testing.T) {
-	for name, content := range map[string]string{"S.ome.tf2": wholeTIFF, "S.ome.TF8": wholeTIFF, "S.jpe": wholeJPEG, "S.j2c": "\xff\x4f\xff\x51pixels\xff\xd9"} {
+	for name, content := range map[string]string{"IM1.2AB6F6D6": wholeDICOM, "S.ome.tf2": wholeTIFF, "S.ome.TF8": wholeTIFF, "S.jpe": wholeJPEG, "S.j2c": "\xff\x4f\xff\x51pixels\xff\xd9"} {
 		requireCompletions(t, Config{Directory: createDirectory(t, map[string]string{"case/" + name: content})}, "p/case/")
 		requireCompletions(t, Config{Directory: createDirectory(t, map[string]string{"case/" + name: content[:len(content)-1]})}, "")
 	}

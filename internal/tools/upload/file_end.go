@@ -38,6 +38,9 @@ func (f *file) checkEnd(content *io.SectionReader) error {
 		isWhole = isWholeImage
 	case tile.IsDICOM(f.key):
 		isWhole = isWholeDICOM
+	case downloadPattern.MatchString(path.Ext(f.key)) && f.size >= dicomHeaderSize:
+		// The name does not show whether this is an unfinished download.
+		isWhole = func(content *io.SectionReader) bool { return isWholeImage(content) && isWholeDICOM(content) }
 	case path.Base(f.key) == "vips-properties.xml":
 		isWhole = func(content *io.SectionReader) bool { return hasTrailer(content, 0, "</image>") }
 	default:

@@ -3,7 +3,7 @@
 - **Found by** testers (models). One of them also showed that Python's `require_complete`, the documented remedy, missed an imported descriptor, a level of bioformats2raw's layout, and a level of a label image.
 - **Cause:** `S.dzi` and `S.zarr/s1/` are other localities than the marker, usually in other shards, so the slide's record never saw their changes.
 - **Fix:** The leader of such a key finds its change in the outbox, and asks the marker's shard to end an earlier completion (level 4). The outbox has every kind of change, also expiries and prefix deletes, and a new leader reads it again.
-  The request is idempotent, since it compares the two dates. A synced read of the feed waits for it. A restore of such a key repeats the image's marker. Python checks the levels of `labels/` too.
+  The request is idempotent, since it compares the two dates. A synced read of the feed waits for it. A restore of such a key repeats the image's marker. Python follows the metadata into `labels/`, plates and the first series too.
 - **Left out on purpose:** `labels/`, which analysis jobs add to a complete image, and which would make each such job undo its own trigger. The markers of inner directories, which tools write in their own order. A backup, whose follower copies the states.
 - **Options that were dropped, before any was built:**
   - A revocation before each write of such a key. ome-zarr-py has all chunks in named levels, so each batch would wait for a second shard.

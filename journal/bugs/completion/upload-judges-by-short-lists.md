@@ -8,6 +8,6 @@
 
 **Fix.** Eight hexadecimal digits are temporary after any known extension, and after any name if they mix both cases. The list has the other extensions of its formats.
 
-**What remains.** The CLI draws from 22 characters, so about one suffix in seven has a single case. After an unknown extension, that equals a UID's or a hash's end, and is taken as final.
+**What remains.** The CLI draws from 22 characters, so about one suffix in six has a single case. After an unknown extension, that equals a UID's or a hash's end, so only the content decides: a truncated DICOM file or image is refused, and any other is taken as final.
 
 **Tests.** `TestDownloadOfTheAWSCLIIsTemporary` and `TestTruncationIsRecognizedUnderEachExtension`.

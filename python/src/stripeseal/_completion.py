@@ -25,17 +25,22 @@ def _get_descriptor_key(slide: str) -> str:
     return slide.removesuffix(DEEP_ZOOM_SUFFIX) + DEEP_ZOOM_EXTENSION
 
 
-def _list_levels(content: bytes) -> list[str]:
-    """Return the paths of the levels or label images in the zarr.json or the .zattrs of an OME-Zarr group."""
+def _list_children(content: bytes) -> tuple[list[str], list[str]]:
+    """Return the paths of the levels, and of the groups, that the zarr.json or the .zattrs of a group names."""
     try:
         document: Any = json.loads(content)
         attributes = document.get("attributes", document)
         attributes = attributes.get("ome", attributes)
         levels = [dataset["path"] for image in attributes.get("multiscales", []) for dataset in image["datasets"]]
-        labels = attributes.get("labels")
-        return [path.strip("/") for path in levels + (labels if isinstance(labels, list) else [])]
+        members = attributes.get("plate", {}).get("wells", []) + attributes.get("well", {}).get("images", [])
+        groups = [member["path"] for member in members]
+        if isinstance(attributes.get("labels"), list):
+            groups += attributes["labels"]
+        if "bioformats2raw.layout" in attributes and not groups:
+            groups.append("0")
+        return [path.strip("/") for path in levels], [path.strip("/") for path in groups]
     except (ValueError, KeyError, TypeError, AttributeError):
-        return []
+        return [], []
 
 
 class CompletionCheck:
@@ -67,9 +72,9 @@ class CompletionCheck:
             raise IncompleteSlideError(
                 f"slide {slide!r} is not complete: {_get_descriptor_key(slide)!r} was put after {slide + MARKER!r}"
             )
-        # Of the directories in a store, only those of labels/ can change without an effect on its completion.
-        is_labels = "/labels/" in slide and any(map(is_zarr, iterate_directories(slide)))
-        if (is_zarr(slide) or is_labels) and slide.startswith(self._prefix):
+        # No metadata of a store names its labels/.
+        is_unnamed = slide.endswith("/labels/") and any(map(is_zarr, iterate_directories(slide)))
+        if (is_zarr(slide) or is_unnamed) and slide.startswith(self._prefix):
             self._require_levels(slide)
         self._required_slides.add(slide)
 
@@ -89,15 +94,23 @@ class CompletionCheck:
                 raise IncompleteSlideError(f"slide {name!r} has changed during the read")
 
     def _require_levels(self, slide: str) -> None:
-        try:
-            documents = read_tiles(self._transport, self._bucket, [slide + "zarr.json", slide + ".zattrs"], True)
-        except RequestError as error:
-            if is_denied(error):
-                return
-            raise
-        for level in (level for document in documents for level in _list_levels(document.data)):
-            if get_slide(f"{slide}{level}/zarr.json") not in self._slides:
-                raise IncompleteSlideError(f"slide {slide!r} is not complete: it has no tile of its level {level!r}")
+        directories = [slide]
+        while directories:
+            keys = [directory + name for directory in directories for name in ("zarr.json", ".zattrs")]
+            try:
+                documents, directories = read_tiles(self._transport, self._bucket, keys, True), []
+            except RequestError as error:
+                if is_denied(error):
+                    return
+                raise
+            for document in documents:
+                directory, (levels, groups) = next(iterate_directories(document.key)), _list_children(document.data)
+                for level in levels + groups:
+                    if get_slide(f"{directory}{level}/zarr.json") not in self._slides:
+                        raise IncompleteSlideError(
+                            f"slide {directory!r} is not complete: it has no tile of its level {level!r}"
+                        )
+                directories += [f"{directory}{group}/" for group in groups]
 
     def _read_states(self) -> dict[str, Change]:
         prefixes = [self._prefix]
