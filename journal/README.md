@@ -165,6 +165,8 @@ Each entry describes the code at its time, so older ones have earlier package pa
 ## Bugs
 
 - [Leads that testers had no time for](bugs/open-leads.md)
+- [The second site: each known bug of 35b706de, and each demand of issue 47](bugs/rows-backup.md)
+- [Complete slides: each known bug of 35b706de, and each demand of issue 48](bugs/rows-completion.md)
 
 ### access
 
@@ -366,6 +368,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An image stayed `completed` after its descriptor or a named level had changed](bugs/completion/image-stays-complete-after-a-part-changes.md)
 - [A marker completed a later change, or was acknowledged before its slide was complete](bugs/completion/marker-completed-a-later-change.md)
 - [Numbered directories were completed together, or lost their markers](bugs/completion/numbered-siblings-completed-together.md)
+- [`upload` completes a partial copy that is a valid slide by itself](bugs/completion/partial-copy-is-a-valid-slide.md)
 - [Python's `require_complete` missed changes, and refused complete slides](bugs/completion/python-require-complete.md)
 - [A system file kept `upload` from storing a marked slide](bugs/completion/system-file-stops-watch.md)
 - [`upload` took "cannot tell" for "finished"](bugs/completion/upload-accepts-unknown-as-finished.md)

@@ -245,19 +245,16 @@ Testers (models) attacked the fixes once. The fixes of their finds were not atta
 **Tests that a reviewer judged weaker, and that stay so:**
 
 - `TestOpenLoopPutsShareSyncs` warms up small journals, and no longer bounds the syncs in new files.
-- `TestFollow/markers` accepts a marker that waits for another partition, and does not check that it arrives.
 - The random steady mixes of wear are an expected failure (2.21x and 2.03x), so they catch no new regression.
-- Python's `test_example` lost its plain OME-Zarr case. The archive of version 3 may keep three segments of audit records.
+- The archive of version 3 may keep three segments of audit records.
 
 **Changed without a review:** the last edits of `restore_model_test.go`, `retained_blocks_test.go`, `check_retries.py` and `TestWatchDoesNotUploadADeletedSlideAgain`.
 
 **Leads:**
 
 - One large file in each slide gave 2.14x in every turnover, in one run before the revert of the checkpoints' limits.
-- A mass delete between `backup reset` and the follower's start seems uncounted. A purged or multi-round mass delete still removes tiles up to the guard's limit.
-- A credential that is revoked after a failback's reset may never be copied again.
 - One half-upgraded cluster completed a wrong slide in a restore, once.
-- `upload` accepted an IIIF pyramid without a tiny edge tile, and an ImageJ TIFF that was cut by 3 bytes. The checks of MRXS and VSI ran only on synthetic files.
+- The checks of MRXS and VSI ran only on synthetic files.
 - `purge --all` took 22 to 175 s with 6,000 live slides. The redaction of the audit log lists each name in turn.
 - A cold start from stale maps may reuse an epoch of the verified time. At level 2, a clock step during a shutdown still expires tiles.
 - `haproxy-affinity.cfg` reuses connections, which hides a lost response of a client without IDs.
@@ -278,10 +275,10 @@ Nobody attacked what came later: checkpoints without the catalog (a stored form 
 
 **Leads:**
 
-- During [a stall of CI's disk](flaky-tests/clusters-share-one-disk.md), neither of a backup's two partitions advanced for almost three minutes, and neither had an error. Six repeats without the stall passed. Their new waits for each other are not ruled out.
+- During [a stall of CI's disk](flaky-tests/clusters-share-one-disk.md), neither of a backup's two partitions advanced for almost three minutes, and neither had an error. Six repeats without the stall passed. Their waits [cannot deadlock, but could last that long](backup/partitions-wait-without-copying.md).
 - A leader of version 3 still refuses a write with an old signature at once, so `test/upgrade` can fail on a starved machine.
 - A gateway's timeout does not cancel the leader's chunk reads. A silent leader's connection is reset after 700 ms, and its payloads are sent again.
 - 13% of an ingest's requests are sent twice, after a stale fence. At the start of 600 nodes, 2,780 snapshots were installed.
 - All heartbeats reach one node, and each `status` commits all counters. No test fails for a handler without a memory limit.
-- A scoped restore's `Next` may reveal a foreign key after 32,768 visits. One purge may slow the deletes of all slides in a partition's round.
+- A scoped restore's `Next` may reveal a foreign key after 32,768 visits.
 - Not tried: growth past 48 nodes with faults while the control group moves, two really slow nodes among 10 to 24, and wrong clocks with paced rounds.

@@ -49,3 +49,8 @@ Each of these patches in `test/mutations` was also run once against the random t
 - **X31.** The guarantee now names both exceptions that remain, as the manual does. Each is necessary. A tile that the backup's own rule has expired would be deleted again after each copy.
   During a suspension the source may have lost data, so its older version would replace the only copy of the newer one. A renamed tile is no exception: the delete of its old name is a later change of that key.
 - **X47.** A follower creates a missing bucket, as any import does, and `TestFollow` relies on that. The manual's credential is limited to one bucket and may create none. The help and the manual now both say so.
+
+## Not tried
+
+A tester (a model) saw once that a copied hold denied the follower's copies after a forced recovery of the backup. By reading, that lasts until the hold is released at the backup, if the recovery has brought back an older or unreadable tile under it.
+The follower could release and set the hold by itself, but after a recovery of the source the same step would replace held tiles with older ones.

@@ -14,7 +14,7 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | O9: a restore completes wrong slides | Fixed | [completion-inferred-from-times](restore/completion-inferred-from-times.md) | Passes |
 | O15: `upgrade finalize` completes slides after deletes | Fixed | [finalization-completed-slides-after-deletes](completion/finalization-completed-slides-after-deletes.md) | Passes |
 | A restarted job misses a delete, and `changes` hides purges | Fixed | [feed-readers-missed-deletes](completion/feed-readers-missed-deletes.md) | Passes |
-| `--cursor-file` is saved before a piped job has processed anything | Fixed up to the read. Beyond it, proved impossible. | [feed-readers-missed-deletes](completion/feed-readers-missed-deletes.md), [partial-copy-is-a-valid-slide](completion/partial-copy-is-a-valid-slide.md) | None |
+| `--cursor-file` is saved before a piped job has processed anything | Fixed for a job that reads line by line. A pipe does not show what a reader has done with lines that it has read ahead. | [feed-readers-missed-deletes](completion/feed-readers-missed-deletes.md) | None |
 | Python's `require_complete` | Fixed, except for a descriptor that is replaced within 250 ms of its marker | [python-require-complete](completion/python-require-complete.md) | Passes |
 | A changed descriptor or a deleted level leaves the image complete | Fixed, except within 250 ms of the marker. An order without clocks was not built. | [image-stays-complete-after-a-part-changes](completion/image-stays-complete-after-a-part-changes.md) | None; `image_parts_test.go` |
 | `--watch` ignores slides, or is starved | Fixed | [watch-is-starved](completion/watch-is-starved.md) | Passes |
@@ -31,3 +31,7 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | One function maps a key to its slides | `TestSlidesOfAKey`, and `test_slides_of_a_key_are_those_of_the_go_tools` with the same vectors |
 | `completed` implies verified keys and ETags, at both sites | `TestCompleteSlideHasAVerifiedStateUnderRandomFaults` for the main site, and `TestFollowerUnderRandomFaults` for the backup. Both compare contents. The history checker (`checkEvents`) has the same property for plain markers: no slide is `completed` after a change that was called later than its marker's return. |
 | What the four writers produce completes without a flag, and no interrupted copy does | `test_upload_writers.py`. libvips and zarr-python are the real programs. The layouts of ome-zarr-py and bioformats2raw are written with zarr-python. `test_example.py` has its plain OME-Zarr image again. |
+
+## Not reproduced
+
+A tester (a model) suspected that a numbered Zoomify slide in a marked directory counts as tiles of other uploads. Six such layouts of Zoomify and IIIF uploaded and completed twice each, without that notice. Deeper nestings were not tried.

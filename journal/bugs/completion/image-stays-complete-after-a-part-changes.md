@@ -13,3 +13,5 @@
 - **Still open:** a change within 250 ms after the marker, which the dates of two nodes cannot order (`TestKnownBugImageStaysCompleteAfterAnImmediateChangeOfAPart`). A smaller margin would end right completions.
   The queue is in memory, so a request is lost if the marker's shard is down for over 8 s and the sender's term then ends.
 - **Tests:** `image_parts_test.go` in `internal/testing/simtest`, and `test_label_image_without_one_of_its_levels_is_incomplete`. Two Python tests accept the cluster's reason now as well as the client's, whichever comes first.
+
+A marker that is acknowledged only after the margin would close the first gap. That was not built: it adds over 250 ms to each image's marker, and with slides of 50 tiles those would be the slowest 2% of all puts.

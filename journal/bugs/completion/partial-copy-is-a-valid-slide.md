@@ -16,8 +16,3 @@ That reads the start of each `.dcm` file once more. It has run only on synthetic
 | An interrupted copy that has got a system file since | A finished copy that has got one. The directory has a single time, which the system file has replaced. |
 
 `TestKnownBugPartialCopyIsAValidSlide` stands for them. A marker that is copied last, with `--marker`, or a rename, tells them apart.
-
-## A job behind `changes --cursor-file`
-
-A pipe tells its writer what was read, but not what was processed. A reader that fails after its read, and one that ends after its work, look the same to the command.
-Never saving the cursor would repeat the whole feed. `TestKnownBugJobFailsAfterItHasReadItsChanges` shows it.
