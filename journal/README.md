@@ -167,6 +167,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Leads that testers had no time for](bugs/open-leads.md)
 - [The second site: each known bug of 35b706de, and each demand of issue 47](bugs/rows-backup.md)
 - [Complete slides: each known bug of 35b706de, and each demand of issue 48](bugs/rows-completion.md)
+- [Writes and retries: the state of each known bug](bugs/rows-writes.md)
 
 ### access
 

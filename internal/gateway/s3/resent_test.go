@@ -37,6 +37,11 @@ func (s *resendingStore) Put(ctx context.Context, bucket string, source client.T
 	return s.fakeStore.Put(ctx, bucket, source)
 }
 
+func (s *resendingStore) SetBucketLifecycle(ctx context.Context, _ string, _ []client.LifecycleRule) error {
+	s.digest.Store(router.GetWriteOptions(ctx).GetDigest())
+	return nil
+}
+
 func (*resendingStore) FindEarlierAttempt(context.Context, string, string, [md5.Size]byte) (time.Time, error) {
 	return time.Time{}, client.ErrUnknownOutcome
 }
@@ -149,4 +154,16 @@ func TestWriteOfARetryingClientHasADigest(t *testing.T) {
 		checkEqual(t, "hash of an equal request", getDigest("a").Hash, first.Hash)
 		checkEqual(t, "other content has the same hash", getDigest("b").Hash == first.Hash, false)
 	}
+}
+
+func TestDigestOfABucketChangeDependsOnItsUnsignedBody(t *testing.T) {
+	gateway, store := startResendingGateway(t)
+	getHash := func(dayCount int) uint64 {
+		body := fmt.Sprintf("<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><Expiration><Days>%d</Days></Expiration></Rule></LifecycleConfiguration>", dayCount)
+		gateway.checkRequest("200", adminKey, "PUT", "/tiles?lifecycle", body, "user-agent: curl/8.0", "x-amz-content-sha256: UNSIGNED-PAYLOAD")
+		return store.digest.Load().(protocol.RequestDigest).Hash
+	}
+	first := getHash(1)
+	checkEqual(t, "hash of an equal request", getHash(1), first)
+	checkEqual(t, "other rules have the same hash", getHash(2) == first, false)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"fmt"
+	"net/http"
 	"time"
 	"unicode/utf8"
 
@@ -77,6 +78,10 @@ func (r *request) readXMLBody() ([]byte, error) {
 	body, err := r.readBody()
 	if err != nil {
 		return nil, err
+	}
+	// Two unsigned configurations of a bucket can have equal headers.
+	if r.Method == http.MethodPut && r.body.md5 != nil {
+		r.identifyContent(r.body.md5)
 	}
 	elementCount := min(bytes.Count(body, []byte("<")), maxXMLElementCount)
 	attributeCount := min(bytes.Count(body, []byte("=")), len(body)/len(`a=""`))

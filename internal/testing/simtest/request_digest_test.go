@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/protocol"
 )
@@ -28,22 +29,31 @@ func TestUnmarkedRetryUndoesNothingAndASecondCallSucceeds(t *testing.T) {
 	for name, event := range historyEvents {
 		t.Run(name, func(t *testing.T) {
 			runHistoryTrial(t, clustermap.Settings{}, func(r *trial, gateway *client.Client) {
-				source := r.newTile("slide/0", 100)
-				putTile := func() error { return getError(gateway.Put(r.newUnmarkedAttempt(), simcluster.Bucket, source)) }
-				r.Require(putTile())
-				r.Require(putTile())
-				r.Require(r.observer.deleteTiles(background, source.Key))
-				event(r)
-				for range 2 {
-					r.requireErrorIs("a possible retry", putTile(), client.ErrUnknownOutcome)
-					r.requireErrorIs("Head after it", r.observer.headTile(background, source.Key), client.ErrNotFound)
+				// The tile at each index has that many further calls, which repeat the first and so are applied.
+				sources := []client.Tile{r.newTile("slide/0", 100), r.newTile("slide/1", 100)}
+				putTile := func(source client.Tile) error {
+					return getError(gateway.Put(r.newUnmarkedAttempt(), simcluster.Bucket, source))
 				}
-				r.Require(putTile())
-				r.Require(r.observer.headTile(background, source.Key))
+				for index, source := range sources {
+					for range index + 1 {
+						r.Require(putTile(source))
+					}
+					r.Require(r.observer.deleteTiles(background, source.Key))
+				}
+				event(r)
+				for index, source := range sources {
+					// Each call has two attempts left.
+					for range 2 * (index + 1) {
+						r.requireErrorIs("a possible retry", putTile(source), client.ErrUnknownOutcome)
+						r.requireErrorIs("Head after it", r.observer.headTile(background, source.Key), client.ErrNotFound)
+					}
+					r.Require(putTile(source))
+					r.Require(r.observer.headTile(background, source.Key))
+				}
 
-				r.Require(r.observer.deleteTiles(background, source.Key))
+				r.Require(r.observer.deleteTiles(background, sources[0].Key))
 				r.Sleep(protocol.MaxUnmarkedRetryDelay + time.Second)
-				r.Require(putTile())
+				r.Require(putTile(sources[0]))
 			})
 		})
 	}
@@ -244,4 +254,30 @@ func TestRepetitionSupersedesNoLaterWrite(t *testing.T) {
 			}
 		})
 	}
+}
+
+// checkRetriesUndoNoDelete sends attemptCount attempts of one put, and deletes its tile after the first.
+func checkRetriesUndoNoDelete(t *testing.T, attemptCount int, newAttempt func(*trial) context.Context) {
+	runHistoryTrial(t, clustermap.Settings{}, func(r *trial, gateway *client.Client) {
+		source := r.newTile("slide/0", 100)
+		r.Require(errors.Join(getError(gateway.Put(newAttempt(r), simcluster.Bucket, source)), r.observer.deleteTiles(background, source.Key)))
+		for range attemptCount - 1 {
+			if getError(gateway.Put(newAttempt(r), simcluster.Bucket, source)) == nil {
+				r.Fatalf("a retry has undone the delete")
+			}
+		}
+	})
+}
+
+// The next two have the same input as calls that must succeed; see journal/bugs/write-ordering/retry-without-an-id.md.
+func TestKnownBugExtraAttemptAfterAGatewayFailureUndoesADelete(t *testing.T) {
+	knownbug.ExpectFailure(t, "a retry has undone the delete", func(t *testing.T) { checkRetriesUndoNoDelete(t, 4, (*trial).newUnmarkedAttempt) })
+}
+
+func TestKnownBugRetryOfAnUnrecognizedClientUndoesADelete(t *testing.T) {
+	knownbug.ExpectFailure(t, "a retry has undone the delete", func(t *testing.T) {
+		checkRetriesUndoNoDelete(t, 2, func(r *trial) context.Context {
+			return router.WithCaller(background, r.newSignedCaller(time.Millisecond))
+		})
+	})
 }

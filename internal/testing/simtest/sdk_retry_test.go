@@ -266,3 +266,12 @@ func TestSDKCompletionOfAContendedKeyIsInTheHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestShortSlideIndexDelayKeepsTheFirstResultOfACall(t *testing.T) {
+	runWithIndexedSlide(t, func(s *indexedSlide) {
+		gateway, source := s.Dial(s.Main, "gateway:1"), s.newTile("other/0", 100)
+		s.Require(getError(gateway.Put(s.newSDKAttempt("call", 1), simcluster.Bucket, source)))
+		s.Sleep(2 * time.Minute)
+		s.Require(getError(gateway.Put(s.newSDKAttempt("call", 2), simcluster.Bucket, source)))
+	})
+}

@@ -4,7 +4,7 @@
 - **How it showed.** A shard forgot an invocation ID after an hour, even if it had had only a few writes. The control group forgot one after 256 changes. A `--slide-index-delay` under 20 minutes shortened the time for which a retry gets its first result.
 - **Fix.** At level 4 a log keeps its fingerprints while it has at most 131,072, which is an hour at the peak, and 128 generations, which is ten hours or more. The control leader keeps 16,384 IDs in memory.
   A shard whose puts have IDs keeps their details for 20 minutes, whatever the delay is.
-- **Tests.** `TestRetryIsSuspectedForHoursOnAQuietShard`, `TestRetryOfABucketChangeIsRefusedAfterItsIDHasLeftTheStoredList`.
+- **Tests.** `TestRetryIsSuspectedForHoursOnAQuietShard`, `TestRetryOfABucketChangeIsRefusedAfterItsIDHasLeftTheStoredList`, `TestShortSlideIndexDelayKeepsTheFirstResultOfACall`.
 - **Cost.** Up to 512 KiB for each of two logs stays on an idle replica's SSD and in its memory.
 
 ## The attempt that failed

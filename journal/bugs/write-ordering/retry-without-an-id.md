@@ -78,12 +78,15 @@ What failed on the way:
 - **500 for rclone's copies.** It had not given up after ten minutes, so a second call would have taken longer. It does not retry 508.
 - **Adding up all responses in doubt,** by reasoning: the last call of each CLI process is in doubt, so the third repetition of a command would fail.
 
+`TestUnmarkedRetryUndoesNothingAndASecondCallSucceeds` required that the third request is applied after two calls in doubt, which is the bug of the shared refusals. It now requires two refusals for one call, and four for two.
+
 **Cost.** An unknown client's write takes 16 more bytes in the history, and its failed conditions ask the leader. At 3,000 puts a second on five nodes of a busy machine, two alternating runs took 26.7 and 30.1 s of CPU before, and 30.9 and 26.3 s after.
 Eight threads that raced on four keys without retries had no error in 3,432 requests with reused connections, nor in 1,834 without. The refusals after a fault are in [Write ordering](../../../docs/write-ordering.md#retries-without-a-unique-id).
 
 ## What remains
 
-Each proof has two runs in which all nodes get the same bytes at the same times. In X the request is a retry, and must not be applied. In Y it is a new call of a caller that has had its response.
+Each proof has two runs in which all nodes get the same bytes at the same times. In X the request is a retry, and must not be applied. In Y it is a new call.
+`TestKnownBugRetryOfAnUnrecognizedClientUndoesADelete` and `TestKnownBugExtraAttemptAfterAGatewayFailureUndoesADelete` show the first two.
 
 - **Any other client.** A delete is applied, its gateway dies, the key is put, and an equal delete arrives. In X that is the retry. In Y the first caller has given up, and another one deletes, as in `TestRunFaults`.
   X forbids applying it, and Y forbids an error, since only one machine has failed, and forbids a success without effect. So one guarantee must yield, and only a sign of a retrying client says which.
