@@ -369,10 +369,6 @@ func (n *round) rollBackDisks(target *simcluster.Machine) {
 	delete(n.copies, target)
 	target.Kill()
 	part, state := choose(n.random, "machine", "machine", "SSD", "capacity disks"), n.getState(target)
-	if state.hasNewAddress {
-		// The copy may have another node ID, and a node refuses to start with the disks of two.
-		part = "machine"
-	}
 	n.logEvent("roll back the %s of %s", part, target.Address)
 	if part != "capacity disks" {
 		target.SSD, target.Store, state.mayWipeSSD = copied.ssd, copied.store, true

@@ -13,7 +13,6 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
 	"stripeseal/internal/testing/simcluster"
 )
@@ -94,18 +93,9 @@ func TestSealThatCannotBePlacedWritesNoChunk(t *testing.T) {
 				r.fillUntilRefused()
 				r.fillUntilRefused()
 				r.Sleep(20 * time.Second)
-				// A few seals may still find space, and a checkpoint follows them. The next minute must then have no write.
-				var before *status.Status
-				after := r.GetStatus()
-				for range 4 {
-					r.Sleep(time.Minute)
-					if before, after = after, r.GetStatus(); after.StagedBytes == before.StagedBytes {
-						break
-					}
-					r.Sleep(20 * time.Second)
-					after = r.GetStatus()
-				}
-				if written := after.CapacityBytesWritten.GetTotal() - before.CapacityBytesWritten.GetTotal(); written != 0 {
+				before := r.GetStatus().CapacityBytesWritten.GetTotal()
+				r.Sleep(time.Minute)
+				if written := r.GetStatus().CapacityBytesWritten.GetTotal() - before; written != 0 {
 					r.Fatalf("the full cluster has written %d bytes to its capacity disks in a minute", written)
 				}
 				for _, machine := range r.Machines {

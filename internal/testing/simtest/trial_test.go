@@ -100,8 +100,8 @@ func runTrial(t testing.TB, options simcluster.Options, scenario func(r *trial))
 	options.Configure = func(config *node.Config) {
 		// The segment tables of four seeds in five become paged.
 		config.SegmentCacheCount = [...]int{0, 1, 2, 4, 16}[options.Seed%5]
-		// The small tiles of most tests would get no fragments by the default code.
-		config.StagingCode = [...]replication.StagingCode{3, 3, 0, 3}[options.Seed%4]
+		// Even seeds have the default code, which gives the small tiles of most tests no fragments.
+		config.StagingCode = [...]replication.StagingCode{0, 3}[options.Seed%2]
 		if configure != nil {
 			configure(config)
 		}

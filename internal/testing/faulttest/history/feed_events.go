@@ -84,8 +84,7 @@ func (c *feedChecker) checkEvents(pageIndex int) (violations []Violation) {
 			state = "is complete"
 		case known.hasTiles && event == "deleted" && getSlide(slide) == slide:
 			state = "has tiles"
-		// A purged nested slide has ended, so the later tiles of its directory give it no event before the next marker.
-		case mayBePurged && (!known.hasTiles || getSlide(slide) != slide):
+		case mayBePurged && !known.hasTiles:
 		case (known.markerEnd == 0 || known.changeCall > max(known.markerEnd, openedAt)) && event == "completed":
 			state = "is not complete"
 		case !known.mayHaveTiles && event != "deleted":
