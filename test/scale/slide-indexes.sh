@@ -56,11 +56,11 @@ inject_faults() {
   --shards $((2 * node_count)) --capacity-size 400GiB --cache-size 64MiB --journal-size 256MiB --slide-index-delay 10s >/dev/null
 run_bench get --mode batch --cold --duration 1s --verify none >/dev/null
 report "uploaded"
-# Tables of tiny tiles can wait for the write budget, so the reports give the indexed share.
-wait_until ".slide_index_tile_count >= $tile_count * 0.8" 3600
+wait_until ".slide_index_tile_count >= $tile_count * 0.99" 3600
 report "indexed"
 sleep 120
 report "two minutes later"
+run_bench verify --mode batch --preloaded
 inject_faults &
 run_bench peak --preloaded --mode batch --rate "${RATE:-8000}" --duration "${DURATION:-90s}" --verify all
 wait $!

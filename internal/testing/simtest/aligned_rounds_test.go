@@ -39,28 +39,41 @@ func (r *trial) runOpenLoopPuts(firstIndex, count int, rate float64) (latencies 
 	return latencies
 }
 
+// One sync in each period on each of five nodes is 1.04 for each put at 600 a second. A commit to a new journal file takes two.
 func TestOpenLoopPutsShareSyncs(t *testing.T) {
 	t.Parallel()
 	const putCount = 1500
-	// A commit to a new journal file takes a second sync, so the journals are small, and recycle their files before the count.
-	options := roundOptions
-	options.Settings.ChunkSize = 16 << 10
-	options.Configure = func(config *node.Config) { config.JournalCapacity, config.JournalExtentSize = 16<<20, 256<<10 }
-	runTrial(t, options, func(r *trial) {
-		r.WaitUntilHealthy()
-		r.runOpenLoopPuts(2*putCount, 12*putCount, 600)
-		syncCount := 0
-		r.onStep = func(step simcluster.Step) {
-			if step.Kind == simcluster.StepSSDSync {
-				syncCount++
+	for name, load := range map[string]struct {
+		rate, maxSyncsPerPut float64
+		recyclesFiles        bool
+	}{
+		"recycled_files": {600, 1.4, true},
+		"new_files":      {600, 2.4, false},
+		"peak_share":     {1500, 0.95, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options, warmUpCount := roundOptions, putCount
+			if load.recyclesFiles {
+				options.Settings.ChunkSize, warmUpCount = 16<<10, 12*putCount
+				options.Configure = func(config *node.Config) { config.JournalCapacity, config.JournalExtentSize = 16<<20, 256<<10 }
 			}
-		}
-		latencies := r.runOpenLoopPuts(putCount, putCount, 600)
-		// One sync in each period on each of five nodes is 1.04 for each put.
-		if p99 := latencies[putCount*99/100]; syncCount > putCount*14/10 || p99 > rounds.Period+4*time.Millisecond {
-			r.Fatalf("%d puts took %d syncs and had a p99 of %v, expected at most %d and 12 ms", putCount, syncCount, p99, putCount*14/10)
-		}
-	})
+			runTrial(t, options, func(r *trial) {
+				r.WaitUntilHealthy()
+				r.runOpenLoopPuts(2*putCount, warmUpCount, load.rate)
+				syncCount := 0
+				r.onStep = func(step simcluster.Step) {
+					if step.Kind == simcluster.StepSSDSync {
+						syncCount++
+					}
+				}
+				p99, maxSyncCount := r.runOpenLoopPuts(putCount, putCount, load.rate)[putCount*99/100], int(putCount*load.maxSyncsPerPut)
+				if syncCount > maxSyncCount || p99 > rounds.Period+4*time.Millisecond {
+					r.Fatalf("%d puts took %d syncs and had a p99 of %v, expected at most %d and 12 ms", putCount, syncCount, p99, maxSyncCount)
+				}
+			})
+		})
+	}
 }
 
 func TestPutsAtThePeakShareDoNotWaitForAlignedRounds(t *testing.T) {

@@ -1,0 +1,18 @@
+# Tests that were weakened before 35b706de
+
+**Found** by a review (a model's) of the history since 6ff2f6d9. Each was put back into its old form and run.
+
+| Test | Weakened by | Result |
+|---|---|---|
+| Restores after clock faults | `mayMisdateChanges` | Removed with [the fixes of restores](../restore). |
+| `TestSealThatCannotBePlacedWritesNoChunk` | 428a45ce waited for further seals | Restored; it passes. That commit's retry of a restore with "lost" tiles was gone already. |
+| Healing of the random simulation | 7f6c55f6 erased disks that a node refuses | Restored: no seed gets that operator. The scripted test of the refusal keeps it. A seed that reaches the state now fails, although the refusal is right. |
+| Rollbacks after an address swap | 5c767cd7 rolled back only whole machines | Restored: the SSD or the capacity disks alone are rolled back too. |
+| The feed's checker | 8b413081 excused a purged nested slide | Restored; it passes. |
+| The feed's checker | f2aadf0c excuses a put that raced with a delete | Kept. Such a put is ordered just before the delete and never applied, so no state differs from one without it. A put that any read has seen still needs its event. |
+| `runTrial` | 09d4c957 forced fragments on three seeds of four, and so on every test with one seed | Even seeds, and so those tests, have the default code. Odd seeds keep fragments, which the default gives few tiles of the tests. |
+| `test/scale/slide-indexes.sh` | 99% indexed became 80%, and one verification went | Both are restored. SLIDERESULT |
+| `TestOpenLoopPutsShareSyncs` | 3382264b: 0.6 syncs for each put at the peak share became 1.4 at 600 puts a second | The old form fails with 0.83. That commit turned aligned rounds off at the peak share on purpose, since they cost L1 5 ms, and the next test requires that. The test now also bounds the peak share, at 0.95, and new journal files, at 2.4 (measured: 2.22). |
+| `FullClusterReclaimsAlthough…`, `RepairLeavesTheReserve…` | 2798c91f, 819f68eb | See [the tests of full clusters](weakened-tests-space.md). |
+
+With the default code, `TestSlowNodeIsNamedAndAvoided/10_Mbit_per_second_of_node_1` failed on c9ba4a74: one request took 1.62 s against 1.5 s. It passes since edd95142, which avoids slow nodes sooner.
