@@ -45,6 +45,43 @@ measure_c1() {
 measure_r1() { DURATION_SECONDS=10 "$scripts/isolation.sh" "$TMPDIR" "$BASE_PORT" "--samplers 2048 --bulk-scans 24"; }
 measure_l1() { "$scripts/write-tail.sh" "$TMPDIR" "$BASE_PORT" | sed '1d;$d'; }
 measure_l6() { DURATION_SECONDS=8 "$scripts/peak-share.sh" "$TMPDIR" "$BASE_PORT" ${MULTIPLES:-3 4 5 6}; }
+measure_l8() { for operation in put get; do DURATION_SECONDS=30 "$scripts/retry-storm.sh" "$TMPDIR" "$BASE_PORT" 0-3 $operation 1s | head -1; done; }
+# measure_l9 offers six nodes on two cores twice the cold reads that they serve in a closed loop.
+measure_l9() {
+  taskset -c 0,2 "$STRIPESEAL" cluster up --dir "$cluster" --base-port "$BASE_PORT" --detach --nodes 6 --cache-size 16MiB >/dev/null
+  local capacity load=(taskset -c 4-31 "$STRIPESEAL_BENCH" bench get --dir "$cluster" --s3 --seed 1 --size 600MiB --cold --distribution uniform --verify none --json)
+  "${load[@]}" --duration 10ms &>/dev/null
+  capacity=$("${load[@]}" --preloaded --concurrency 512 --duration 6s 2>/dev/null | jq '.run.tiles_per_second | round')
+  "${load[@]}" --preloaded --rate $((2 * capacity)) --max-in-flight 30000 --duration 16s 2>/dev/null | jq -r --argjson capacity "$capacity" '
+    "\([.run.operations.get.timeline[6:16][].tiles] | add * 10 / $capacity | round)% of \($capacity)/s, reads \(.cluster.read_amplification * 10 | round / 10)x, errors \(.run.errors) wrong \(.wrong_answer_count)"'
+  remove_cluster
+}
+# measure_p12 expires whole studies with long keys by DeleteObjects, at three times the peak share.
+measure_p12() {
+  start_cluster --throttle --cache-size 16MiB
+  "$STRIPESEAL_BENCH" bench peak --dir "$cluster" --size 4GiB --layout dicomweb --s3 --scanners 200 --peak-multiple "${MULTIPLE:-3}" --ramp 2s --expiry pages --wave studies \
+    --duration 40s --verify none --json 2>/dev/null | jq -r '.run as $run | $run.operations.put.timeline as $seconds |
+    "worst put p99 of 5 s: \([$seconds[7:19][].window_p99_ms] | max | round) ms before the wave, \([$seconds[20:40][].window_p99_ms] | max | round) in it;" +
+    " failed \($run.refused + $run.errors + $run.dropped) wrong \(.wrong_answer_count)"'
+  remove_cluster
+}
+# measure_s5 times the repair of one of 24 throttled nodes, with 16+3 stripes, at the peak share.
+measure_s5() {
+  start_cluster --nodes 24 --throttle --cache-size 16MiB --journal-size 256MiB --repair-delay 5s
+  local data=(--dir "$cluster" --size "${SIZE:-64GiB}" --seed 1) lost_bytes
+  "$STRIPESEAL" bench get "${data[@]}" --cold --duration 10ms --verify none &>/dev/null
+  "$STRIPESEAL_BENCH" bench peak "${data[@]}" --preloaded --scanners 200 --peak-multiple 1 --ramp 2s --duration "${DURATION:-150s}" --json 2>/dev/null >"$cluster/report" &
+  sleep 10
+  lost_bytes=$("$STRIPESEAL" status --dir "$cluster" --json | jq '[.nodes[5].devices[1:][].used_bytes] | add')
+  kill -KILL "$(jq '.nodes[5].pid' "$cluster/cluster.json")"
+  local killed_at=$SECONDS
+  sleep 8
+  until [[ $("$STRIPESEAL" status --dir "$cluster" --json | jq -r .health) == ok ]] || ((SECONDS > killed_at + 400)); do sleep 1; done
+  echo "$lost_bytes bytes of chunks, health ok after $((SECONDS - killed_at)) s"
+  wait
+  jq -r '"p99 put \(.run.operations.put.p99_ms | round) viewport \(.run.operations.viewport.p99_ms | round), failed \(.run.refused + .run.errors + .run.dropped) wrong \(.wrong_answer_count)"' "$cluster/report"
+  remove_cluster
+}
 measure_w5() { WARMUP=25s "$scripts/wear.sh" /var/tmp "$BASE_PORT" 45s "--nodes 24 --throttle --chunk-size 128KiB" "--s3 --peak-multiple 1 --scanners 200" | cut -d: -f2-; }
 measure_s1() { MODE=single "$repository/test/scale/many-nodes.sh" "$STRIPESEAL" 300 idle faults | grep -E "${S1_PATTERN:-serve a|idle|total|stall|wrong|node CPU|worst|^ +(put|viewport|scan|delete) }" | tr -s ' '; }
 # run_python_rates ARGUMENT... uses the package of the current directory. PYTHON has boto3, tensorstore and PyTorch.
