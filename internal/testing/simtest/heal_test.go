@@ -37,6 +37,7 @@ func (n *round) healAll() {
 	n.Sleep(10 * time.Millisecond)
 	n.restartMachines()
 	isHealthy := func(current *status.Status) bool {
+		n.eraseRefusedDisks(current)
 		return !n.reopenFailedDisks() && (current.Health == status.HealthOK || n.isFull && current.IsFullyRedundant)
 	}
 	n.WaitForStatus("health ok", 2*time.Minute, isHealthy)

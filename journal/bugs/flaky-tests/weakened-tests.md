@@ -6,7 +6,7 @@
 |---|---|---|
 | Restores after clock faults | `mayMisdateChanges` | Removed with [the fixes of restores](../restore). |
 | `TestSealThatCannotBePlacedWritesNoChunk` | 428a45ce waited for further seals | Restored; it passes. That commit's retry of a restore with "lost" tiles was gone already. |
-| Healing of the random simulation | 7f6c55f6 erased disks that a node refuses | Restored: no seed gets that operator. The scripted test of the refusal keeps it. A seed that reaches the state now fails, although the refusal is right. |
+| Healing of the random simulation | 7f6c55f6 erased disks that a node refuses | Kept. The old form fails with seed 170 on a right refusal: a machine with an empty SSD has disks whose node ID a running machine has, and cannot know that they were not taken from it. The step erases only in that state, and only after an address swap. |
 | Rollbacks after an address swap | 5c767cd7 rolled back only whole machines | Restored: the SSD or the capacity disks alone are rolled back too. |
 | The feed's checker | 8b413081 excused a purged nested slide | Restored; it passes. |
 | The feed's checker | f2aadf0c excuses a put that raced with a delete | Kept. Such a put is ordered just before the delete and never applied, so no state differs from one without it. A put that any read has seen still needs its event. |
