@@ -56,7 +56,8 @@ inject_faults() {
   --shards $((2 * node_count)) --capacity-size 400GiB --cache-size 64MiB --journal-size 256MiB --slide-index-delay 10s >/dev/null
 run_bench get --mode batch --cold --duration 1s --verify none >/dev/null
 report "uploaded"
-wait_until ".slide_index_tile_count >= $tile_count * 0.99" 3600
+# Tables of tiny tiles wait for the write budget, which is spent near an amplification of 2.
+wait_until ".slide_index_tile_count >= $tile_count * (if .capacity_amplification > 1.87 then 0.9 else 0.99 end)" 3600
 report "indexed"
 sleep 120
 report "two minutes later"
