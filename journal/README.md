@@ -151,6 +151,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Independent check of the changes for speed, dd6750b1 to 5827acc0](measurements/independent-check-speed.md)
 - [Independent check](measurements/independent-check.md)
 - [Key layouts that the store was not tuned for](measurements/key-layouts.md)
+- [Retry storms, read overload, long-key expiry and a timed repair](measurements/limits-level-4.md)
 - [The measurements of version 1](measurements/measurements-version-1.md)
 - [Measurements of version 2 against version 1](measurements/measurements-version-2.md)
 - [The documents against the list of promises](measurements/promises-review.md)
@@ -445,6 +446,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A refused body outlasted the gateway's linger time](bugs/flaky-tests/refused-body-outlasts-linger.md)
 - [`TestSlowReadersYieldTheirMemory` failed now and then](bugs/flaky-tests/slow-reader-test.md)
 - [Two new tests with wall-clock limits failed now and then](bugs/flaky-tests/time-to-error-test.md)
+- [Tests that were weakened before 35b706de](bugs/flaky-tests/weakened-tests.md)
 
 ### gateway
 

@@ -13,6 +13,6 @@
 | `runTrial` | 09d4c957 forced fragments on three seeds of four, and so on every test with one seed | Even seeds, and so those tests, have the default code. Odd seeds keep fragments, which the default gives few tiles of the tests. |
 | `test/scale/slide-indexes.sh` | 99% indexed became 80%, and one verification went | The verification is back, and 99% is required unless the amplification is above 1.87, where tables wait for the write budget; then 90% is. With 2 million tiles of 600 bytes, 99.9998% were indexed and no answer was wrong. With 4 million of 200 bytes, 92% were after 4 minutes, at 1.91x. |
 | `TestOpenLoopPutsShareSyncs` | 3382264b: 0.6 syncs for each put at the peak share became 1.4 at 600 puts a second | The old form fails with 0.83. That commit turned aligned rounds off at the peak share on purpose, since they cost L1 5 ms, and the next test requires that. The test now also bounds the peak share, at 0.95, and new journal files, at 2.4 (measured: 2.22). |
-| `FullClusterReclaimsAlthough…`, `RepairLeavesTheReserve…` | 2798c91f, 819f68eb | See [the tests of full clusters](weakened-tests-space.md). |
+| `FullClusterReclaimsAlthough…`, `RepairLeavesTheReserve…` | 2798c91f, 819f68eb | See `weakened-tests-space.md`. |
 
 With the default code, `TestSlowNodeIsNamedAndAvoided/10_Mbit_per_second_of_node_1` failed on c9ba4a74: one request took 1.62 s against 1.5 s. It passes since edd95142, which avoids slow nodes sooner.
