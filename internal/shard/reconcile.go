@@ -97,22 +97,27 @@ func (l *leader) requireCheckpoint(_ caller, request *jobs.CheckpointRequest) (c
 }
 
 // Reconcile runs a step on one shard. One of the steps calls visitBucket for each bucket that has tiles there. The caller must be a node.
-func Reconcile(shards *router.Router, shard clustermap.ShardID, step ReconcileStep, visitBucket func(bucket string)) error {
-	for start := ""; ; {
+// The first call has an empty start. After an error, the next one continues from the result.
+func Reconcile(
+	shards *router.Router, shard clustermap.ShardID, step ReconcileStep, start tile.RoutingKey, visitBucket func(bucket string),
+) (tile.RoutingKey, error) {
+	for {
 		reader, err := shards.Call(context.Background(), shard, rpc.MethodReconcile, reconcileCallTimeout, wire.AppendBytes([]byte{byte(step)}, start))
 		if err != nil {
-			return err
+			return start, err
 		}
 		if !reader.Bool() {
-			return ErrStillSplitting
+			return start, ErrStillSplitting
 		}
-		for start = reader.Text(); reader.Len() > 0 && reader.Err() == nil; {
+		next := tile.RoutingKey(reader.Text())
+		for reader.Len() > 0 && reader.Err() == nil {
 			if bucket := reader.Text(); reader.Err() == nil {
 				visitBucket(bucket)
 			}
 		}
-		if start == "" {
-			return reader.Err()
+		if next == "" || reader.Err() != nil {
+			return start, reader.Err()
 		}
+		start = next
 	}
 }

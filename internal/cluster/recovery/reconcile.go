@@ -72,10 +72,14 @@ func (s *Service) reconcileAllShards(step shard.ReconcileStep, visitBucket func(
 	}
 }
 
-// reconcileShard waits for as long as the shard is dropping entries, and otherwise for an election.
+// reconcileShard waits for as long as the shard is dropping entries, and otherwise for an election after each progress.
 func (s *Service) reconcileShard(id clustermap.ShardID, step shard.ReconcileStep, visitBucket func(bucket string)) error {
+	var start tile.RoutingKey
 	for deadline := s.Scheduler.Now() + electionTimeout; ; sched.Sleep(s.Scheduler, pollInterval) {
-		err := shard.Reconcile(s.router, id, step, visitBucket)
+		next, err := shard.Reconcile(s.router, id, step, start, visitBucket)
+		if next != start {
+			start, deadline = next, s.Scheduler.Now()+electionTimeout
+		}
 		switch {
 		case err == nil:
 			return nil

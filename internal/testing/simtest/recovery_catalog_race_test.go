@@ -19,16 +19,18 @@ import (
 // registerStep is the first byte of the requests of a recovery that rebuild the catalog.
 const registerStep = 2
 
-// catalogRebuildHook calls a function before each such request that continues a shard's scan.
+// catalogRebuildHook calls a function before each such request that continues a shard's scan, and returns its error.
 type catalogRebuildHook struct {
 	rpc.Transport
-	beforeBatch *func()
+	beforeBatch *func() error
 }
 
 func (h catalogRebuildHook) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
 	if method == rpc.MethodReconcile && *h.beforeBatch != nil {
 		if request := body[len(body)-1]; request[0] == registerStep && request[1] > 0 {
-			(*h.beforeBatch)()
+			if err := (*h.beforeBatch)(); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return h.Transport.Call(ctx, address, method, timeout, body...)
@@ -40,7 +42,7 @@ type catalogRebuild struct {
 	survivor clustermap.Shard
 	// keys is those of the survivor, in routing order.
 	keys        []string
-	beforeBatch func()
+	beforeBatch func() error
 }
 
 func (r *catalogRebuild) putDirectories(name string, count int) (keys []string) {
@@ -56,7 +58,7 @@ func (r *catalogRebuild) putDirectories(name string, count int) (keys []string) 
 }
 
 // runCatalogRebuild calls prepare for the function that precedes each later batch, and requires a complete listing afterwards.
-func runCatalogRebuild(t *testing.T, prepare func(r *catalogRebuild) (beforeBatch func())) {
+func runCatalogRebuild(t *testing.T, prepare func(r *catalogRebuild) (beforeBatch func() error)) {
 	t.Parallel()
 	const directoryCount = 2200
 	r := &catalogRebuild{}
@@ -93,8 +95,8 @@ func (r *catalogRebuild) writeCatalogCheckpoint(shard clustermap.ShardID) {
 }
 
 func TestSplitOfASurvivingShardDuringARecoveryHidesNoTile(t *testing.T) {
-	runCatalogRebuild(t, func(r *catalogRebuild) func() {
-		return func() {
+	runCatalogRebuild(t, func(r *catalogRebuild) func() error {
+		return func() error {
 			r.beforeBatch = nil
 			r.putDirectories("added-", 700)
 			for deadline := r.World.Now() + 20*time.Second; r.findNewestMap().GetShard(r.survivor.ID).Range == r.survivor.Range; r.Sleep(10 * time.Millisecond) {
@@ -102,21 +104,34 @@ func TestSplitOfASurvivingShardDuringARecoveryHidesNoTile(t *testing.T) {
 					r.Fatalf("shard %d has not split", r.survivor.ID)
 				}
 			}
+			return nil
 		}
 	})
 }
 
 // The directory has a tile at its first put, and is empty while the scan passes it.
 func TestPutDuringARecoveryIsListed(t *testing.T) {
-	runCatalogRebuild(t, func(r *catalogRebuild) func() {
+	runCatalogRebuild(t, func(r *catalogRebuild) func() error {
 		tiles := []client.Tile{{Key: r.keys[1500], Data: []byte("x")}}
-		return func() {
+		return func() error {
 			r.putTiles(tiles)
 			r.deleteTile(tiles[0].Key)
-			r.beforeBatch = func() {
+			r.beforeBatch = func() error {
 				r.beforeBatch = nil
 				r.putTiles(tiles)
+				return nil
 			}
+			return nil
+		}
+	})
+}
+
+func TestErrorLateInTheCatalogsRebuildDoesNotEndTheRecovery(t *testing.T) {
+	runCatalogRebuild(t, func(r *catalogRebuild) func() error {
+		return func() error {
+			r.beforeBatch = nil
+			r.Sleep(time.Minute)
+			return rpc.RemoteError("injected failure of a batch")
 		}
 	})
 }

@@ -5,5 +5,6 @@
 - **Cause of the first:** each step visited the shards that the map had at its start, and a parent scans only its present range.
 - **Cause of the second:** a put takes a tile in its directory for proof of a catalog record, and remembers that. The proof does not hold while the catalog is rebuilt, and the scan skips an empty directory.
 - **Fix:** a step repeats until a fresh map has no shard that it has not visited, and a shard that has begun a handoff confirms no batch. During its scan, a leader sends the record for each directory's first put. A new leader starts that with the first batch that it sees.
+- **Also fixed** (read by the same tester): one error after the first 30 s of a scan ended the command. The scan now continues where it was, and each progress renews that timeout.
 - **Cost:** two reads of the map for each step, and one catalog request for each written directory during the scan.
-- **Tests:** `TestSplitOfASurvivingShardDuringARecoveryHidesNoTile` and `TestPutDuringARecoveryIsListed`. Both failed before.
+- **Tests:** `TestSplitOfASurvivingShardDuringARecoveryHidesNoTile`, `TestPutDuringARecoveryIsListed` and `TestErrorLateInTheCatalogsRebuildDoesNotEndTheRecovery`. Each failed before.
