@@ -171,7 +171,7 @@ func (r *restoreRun) lacksImagePart(ctx context.Context, bucket string, selectio
 		} else if errors.Is(err, ErrInvalid) {
 			return true, nil // A legal hold keeps the versions of only the directory.
 		}
-		return plan.counts.HasFailures() || plan.counts.RestoredCount > 0, err
+		return plan.counts.HasFailures() || plan.counts.RestoredCount+plan.counts.DeletedCount > 0, err
 	} else if tile.IsZarrDirectory(slide) && (counts.MayLackPurgedTiles || !isSelected) {
 		err = r.client.visitSelection(ctx, bucket, Selection{Prefix: slide}, plan.newSliceVisitor(plan.arguments))
 		if errors.Is(err, ErrInvalid) {

@@ -168,6 +168,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Leads that testers had no time for](bugs/open-leads.md)
 - [The second site: each known bug of 35b706de, and each demand of issue 47](bugs/rows-backup.md)
 - [Complete slides: each known bug of 35b706de, and each demand of issue 48](bugs/rows-completion.md)
+- [Restore, undelete and purge: each known bug of 35b706de](bugs/rows-restore.md)
 - [Writes and retries: the state of each known bug](bugs/rows-writes.md)
 
 ### access
@@ -625,6 +626,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A recovery from a stale survivor lost compacted tiles with partial keys](bugs/recovery/adoption-with-partial-keys.md)
 - [A shard with large records never got a checkpoint](bugs/recovery/budget-starves-checkpoints.md)
 - [A replica with a lost committed entry kept its shard degraded](bugs/recovery/diverged-replica-never-catches-up.md)
+- [A new shard has no checkpoint for up to 2 minutes (open)](bugs/recovery/first-checkpoint-waits-for-budget.md)
 - [Two replaced SSDs got only some staged tiles back](bugs/recovery/full-journals-restore-whole-payloads.md)
 - [`health` was `ok` beside the tiles that a recovery had lost (K23)](bugs/recovery/health-ok-beside-lost-tiles.md)
 - [A map above one log entry blocked recovery](bugs/recovery/large-map-blocks-recovery.md)

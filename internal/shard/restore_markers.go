@@ -76,6 +76,17 @@ func (w restorer) checkMarker(plan *restorePlan) error {
 	if !isMarker {
 		return nil
 	}
+	_, directory := slide.Split()
+	parts := []tile.Selection{{Prefix: directory, IsPartial: true}}
+	if descriptor, isDeepZoom := tile.GetDescriptorKey(directory); isDeepZoom {
+		parts = append(parts, tile.Selection{Prefix: descriptor})
+	}
+	for _, part := range parts {
+		if isPurged, err := w.mayHavePurgedAtLevel3(plan, part); isPurged || err != nil {
+			plan.hasOutdatedMarker = true
+			return err
+		}
+	}
 	past, err := w.spanningSlides.ReadPastCompletion(slide, plan.asOf)
 	if plan.hasOutdatedMarker = past == feed.PastIncomplete; past == feed.PastUnknown {
 		err = plan.compareMarkerTime(w.term.Index, slide)

@@ -198,7 +198,13 @@ func (w restorer) planRestore(sender caller, plan *restorePlan) error {
 	if err != nil {
 		return err
 	}
-	plan.mayLackPurgedTiles = limits.mayLackTiles(plan.selectionScan)
+	// A restore asks every shard, so the first one reports the purges that have left no limits.
+	if plan.keys.Start == "" {
+		if plan.mayLackPurgedTiles, err = w.mayHavePurgedAtLevel3(plan, plan.selection); err != nil {
+			return err
+		}
+	}
+	plan.mayLackPurgedTiles = plan.mayLackPurgedTiles || limits.mayLackTiles(plan.selectionScan)
 	candidates, err := plan.listCandidates(w.term.Index, limits)
 	if err != nil || len(candidates) == 0 {
 		return err
@@ -241,7 +247,7 @@ func (w restorer) resolveStates(plan *restorePlan, pasts []tileindex.PastRecords
 	}
 	// An earlier leader's clock may have been ahead of this one's.
 	plan.latestTime = now.Timestamp.Add(2 * clock.Tolerance).UnixMilli()
-	plan.mayLackPurgedTiles = limits.mayLackTiles(plan.selectionScan)
+	plan.mayLackPurgedTiles = plan.mayLackPurgedTiles || limits.mayLackTiles(plan.selectionScan)
 	for index := range pasts {
 		step := &plan.steps[index]
 		step.past = pasts[index].ResolveState(limits.findLimit(step.live.Key).UndatedThrough, plan.latestTime)
@@ -251,6 +257,12 @@ func (w restorer) resolveStates(plan *restorePlan, pasts []tileindex.PastRecords
 		return err
 	}
 	return w.markUnreadableStates(plan)
+}
+
+// mayHavePurgedAtLevel3 reports whether a purge below feature level 4 may have erased a tile that selection had at the plan's time.
+func (w restorer) mayHavePurgedAtLevel3(plan *restorePlan, selection tile.Selection) (bool, error) {
+	losses, err := w.jobs.ListHistoryLosses(w.service.AuditLog, plan.asOf)
+	return losses.MayHavePurged(plan.bucket, selection, plan.asOf), err
 }
 
 // markUnrecordedPasts keeps plan from deleting a key whose past tile a purge or a salvage below feature level 4 may hide.

@@ -248,15 +248,14 @@ Testers (models) attacked the fixes once. The fixes of their finds were not atta
 - The random steady mixes of wear are an expected failure (2.21x and 2.03x), so they catch no new regression.
 - The archive of version 3 may keep three segments of audit records.
 
-**Changed without a review:** the last edits of `restore_model_test.go`, `retained_blocks_test.go`, `check_retries.py` and `TestWatchDoesNotUploadADeletedSlideAgain`.
+**Changed without a review:** the last edits of `check_retries.py` and `TestWatchDoesNotUploadADeletedSlideAgain`.
 
 **Leads:**
 
 - One large file in each slide gave 2.14x in every turnover, in one run before the revert of the checkpoints' limits.
-- One half-upgraded cluster completed a wrong slide in a restore, once.
+- One half-upgraded cluster completed a wrong slide in a restore, once. [One cause](restore/restore-after-a-purge-at-level-3.md) is fixed. Below level 4, past completions are still inferred: forced to level 3, the random model most often found a complete slide left incomplete.
 - The checks of MRXS and VSI ran only on synthetic files.
-- `purge --all` took 22 to 175 s with 6,000 live slides. The redaction of the audit log lists each name in turn.
-- A cold start from stale maps may reuse an epoch of the verified time. At level 2, a clock step during a shutdown still expires tiles.
+- A cold start reuses an epoch of the verified time if its first three nodes have been down since before the previous cold start (read, not run). With wall clocks that are set back too, that could reopen a grace time by up to the 15 minutes between two saves. At level 2, a clock step during a shutdown still expires tiles.
 - `haproxy-affinity.cfg` reuses connections, which hides a lost response of a client without IDs.
 - On five nodes, failed disks give "cluster is full" in a nearly empty cluster.
 
@@ -269,7 +268,7 @@ Nobody attacked what came later: checkpoints without the catalog (a stored form 
 
 - `TestBurstsOfAllSSDsPileUpNoLeaderships` is exactly at its limit of 12. `TestBurstsOfATenthOfTheNodesCauseBoundedWork` went from 30 to 43 probes a second.
 - Seed 2 of `TestStallsDoNotMultiplyAttempts` exceeds its limits, and CI runs seed 1. `TestTwoUnreachableNodesAreInvisible/clients_only_5` once took 1.327 s against 1.3 s. The limits of `slow_cluster_test.go` depend on the schedule.
-- The offline-disk recovery test avoids disks with checkpoint chunks. `verifyRecovered` counts sealed bytes, not segments. `startSeal` stages more. The test of a directory for each tile uses 600 bytes, not 400.
+- `startSeal` stages more. The test of a directory for each tile uses 600 bytes, not 400.
 - `TestSlowNodesAreReadIfAStripeHasTooManyToAvoid` has 400 nodes, since two demoted nodes of 22 are now read directly.
 - Shared connections and grouped responses do not run in the simulation, which has no TCP.
 

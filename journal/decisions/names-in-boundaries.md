@@ -41,6 +41,27 @@ A catalog boundary, or one in a directory that still has tiles, needs a separato
 - **The move is still not built.** It changes the start of a shard, on which forced recovery relies (see above), and that risks data for the sake of a name.
 - **Fixed:** [who can read the name](../bugs/access/map-shows-foreign-names.md).
 
+## Third attempt: a purge moves the boundary
+
+A prototype was built and run in the simulation, with five nodes and one split inside `patientXYZQ/`. After its erasure, the purge narrowed the left shard to the directory's hash, widened the right one, and changed both records of the map in one version. It was not kept.
+
+| Run | Result |
+|---|---|
+| No fault | The map lost the name. No journal, map file or capacity disk had it after a second purge. |
+| The same, in the index stores | All five replicas of the right shard still had the name in their descriptors, which are written once, at the split. |
+| Loss of three or five SSDs after a finished move | The recovery listed all 120 other tiles. |
+| The move stops before the map changes; 4 tiles are deleted; 3 minutes later, three or five SSDs are lost | **All 4 deleted tiles returned**, even with two running survivors. By the code, the recovery rejects each log and checkpoint whose range is not the map's. |
+
+So the move trades the leak of a name for the loss of acknowledged changes, until the recovery accepts both sides of a move. The prototype also moved no write history, and raised no depth. So it could apply a late copy of a put twice, or let
+a late removal from the catalog hide a new directory (read, not run). It had no answer for a directory that keeps tiles, for a shard that lies wholly inside one, or for the catalog.
+
+An order that should be safe, for the next attempt:
+
+1. The left shard closes the range durably, and checks that it is empty.
+2. The right one inherits its history and a greater depth, widens without serving the range, and writes a checkpoint. The recovery must accept a copy that is wider than the map.
+3. The map changes, and reaches its checkpoint. Only then does the right shard serve the range.
+4. The left shard narrows as after a missed split. Both rewrite their descriptors, and the control group is erased like a shard.
+
 ## Open
 
 - A directory with over `maxHandoffReferenceCount` segments cannot be handed to a child whole. It would have to grow that large before its shard first splits.

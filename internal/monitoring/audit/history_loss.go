@@ -32,3 +32,10 @@ func (l HistoryLosses) MayAffect(bucket, key string, asOf int64) bool {
 		return loss.At >= asOf && (loss.Bucket == "" || loss.Bucket == bucket) && loss.Selection.Contains(key)
 	})
 }
+
+// MayHavePurged reports whether a purge may have erased a tile that a key of selection had at the Unix milliseconds asOf.
+func (l HistoryLosses) MayHavePurged(bucket string, selection tile.Selection, asOf int64) bool {
+	return slices.ContainsFunc(l, func(loss HistoryLoss) bool {
+		return loss.At >= asOf && loss.Bucket == bucket && selection.Overlaps(loss.Selection)
+	})
+}

@@ -167,6 +167,7 @@ func (p *Purger) CheckLockedVersions(request *protocol.PurgeRequest, holds *clus
 // purgeVersions makes the retained tiles of request dead, and adds their segments to counted. The sequencer must have
 // the holds of this term.
 func (p *Purger) purgeVersions(request *protocol.PurgeRequest, counted map[chunkstore.SegmentID]bool) error {
+	p.addPurgeLosses(request)
 	limits := purgeLimits{environment: p.environment, request: request, committed: map[string]state.RestoreLimit{}}
 	return p.visitPurgedVersions(request, p.term.Sequencer.GetLegalHolds, func(keys []tile.RoutingKey, removal state.Operation) error {
 		err := p.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {

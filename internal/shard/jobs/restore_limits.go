@@ -25,14 +25,6 @@ type purgeLimits struct {
 // raiseLimits precedes the removal of the versions with keys.
 func (l *purgeLimits) raiseLimits(keys []tile.RoutingKey) error {
 	if !l.term.Maps.GetMap().HasLevel(clustermap.Level4) {
-		var previous tile.Selection
-		for index, key := range keys {
-			_, name := key.GetTileKey().Split()
-			if selection, _ := findPurgeSelection(l.request, name); index == 0 || selection != previous {
-				l.addHistoryLoss(audit.HistoryLoss{Bucket: l.request.Bucket, Selection: selection})
-				previous = selection
-			}
-		}
 		return nil
 	}
 	versions, err := l.Details.ReadRecords(keys)

@@ -2,12 +2,14 @@ package simtest
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
@@ -90,6 +92,31 @@ func TestSealedTilesReachACheckpointWhateverTheWriteBudget(t *testing.T) {
 		checkRecoveryUnderLoad(t, seed, unfundedLoad{
 			recordShape: shapes[seed%uint64(len(shapes))], hasOverwrites: random.IntN(2) == 0, isSplit: random.IntN(2) == 0,
 			restartInterval: choose(random, 0, 12),
+		})
+	})
+}
+
+// The records of the sealed tiles exceed the write budget, so no checkpoint has them yet.
+func TestKnownBugNewShardHasNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	settings := clustermap.Settings{ReclaimTime: 24 * time.Hour, ChunkSize: 32 << 10}
+	knownbug.ExpectFailure(t, "it has no readable checkpoint", func(t *testing.T) {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 2, Settings: settings}, func(r *trial) {
+			r.Sleep(time.Second)
+			var tiles []client.Tile
+			for index := 0; len(tiles) < 600; index++ {
+				// The first shard would also write a checkpoint for the map.
+				added := r.newTile(fmt.Sprint("slide-", index/100, "/", index), 6000)
+				if r.findNewestMap().FindShard(tile.NewRoutingKey(simcluster.Bucket, added.Key)).ID != checkpoint.MapShard {
+					added.Attributes = r.makeRandomMetadata(4000)
+					tiles = append(tiles, added)
+				}
+			}
+			r.Require(findResultError(r.observer.client.Upload(background, simcluster.Bucket, tiles)))
+			r.Sleep(3 * checkpoint.BusyDelay)
+			loseSSDs(r.Machines)
+			recovered := &recoveryScenario{Cluster: r.Cluster}
+			recovered.requireRecovery(true, "its checkpoint")
 		})
 	})
 }

@@ -156,6 +156,19 @@ func TestRestoreCompletesNoImageThatLacksAPart(t *testing.T) {
 	}
 }
 
+func TestRestoreCompletesNoSlideBesideALaterDescriptor(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		const slide = "S_files/"
+		h.putKeys(slide + "0/0_0.jpeg")
+		h.putMarker(slide)
+		asOf := h.recordTime()
+		h.deletePrefix(background, slide)
+		h.putKeys("S.dzi")
+		h.Require(getError(h.sender.client.Restore(background, undeleteBucket, client.Selection{Prefix: slide}, asOf)))
+		h.requireCompletion(slide, false)
+	})
+}
+
 func TestRestoreCompletesNoSlideThatAnotherClientHasChanged(t *testing.T) {
 	const slide = "case-1_files/"
 	putBackdated := func(h *slideHistory, key string) {

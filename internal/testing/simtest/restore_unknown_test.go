@@ -191,8 +191,33 @@ func TestRestoreAfterAPurgeAtLevel3DeletesNoKeyThatHadATile(t *testing.T) {
 			h.Fatalf("the command finds the losses %+v and the error %v, expected the purge", losses, err)
 		}
 		h.checkAcrossUpgrade(func() {
-			requirePlan(intact, client.RestoreCounts{RestoredCount: 1, DeletedCount: 1, UnknownCount: 2})
+			requirePlan(intact, client.RestoreCounts{RestoredCount: 1, DeletedCount: 1, UnknownCount: 2, MayLackPurgedTiles: true})
 			requirePlan(purged, client.RestoreCounts{DeletedCount: 1})
+		})
+	})
+}
+
+func TestRestoreAfterAPurgeAtLevel3CompletesNoSlideThatLacksATile(t *testing.T) {
+	runAtLevel3(t, func(h *slideHistory, operator *client.Client) {
+		slides := []string{"case-1_files/", "case-10_files/"}
+		for _, slide := range slides {
+			h.putKeys(slide+"0/0", slide+"1/0")
+			h.putMarker(slide)
+		}
+		intact := h.recordTime()
+		h.deletePrefix(background, "case-1")
+		// The nodes then have the result of a search from before the purge.
+		h.Require(getError(operator.PlanRestore(background, undeleteBucket, client.Selection{}, intact, func(client.RestoreChange) {})))
+		h.Require(getError(operator.Purge(background, undeleteBucket, slides[0]+"1/")))
+		h.checkAcrossUpgrade(func() {
+			for index, name := range []string{"case-1", "case-10"} {
+				counts, err := operator.Restore(background, undeleteBucket, client.Selection{Prefix: name}, intact)
+				if h.Require(err); counts.RestoredCount != 2+index || counts.MayLackPurgedTiles != (index == 0) {
+					h.Fatalf("the restore of %s has the counts %+v", name, counts)
+				}
+				h.requireCompletion(slides[index], index == 1)
+			}
+			h.deletePrefix(background, "case-1")
 		})
 	})
 }

@@ -15,3 +15,6 @@ Hashes of the purged tiles' own directories would be exact, but would let anyone
 **Cost.** After a purge of a wider prefix, a restore to a time before its last erased change fails, and completes no Zarr image, even if only other slides were erased. One more dry run for each image in that case.
 
 **Tests.** `TestRestoreCompletesNoImageThatLacksAPart`. The model accepts an absent key only if the restore has reported a purge, and that report only after one.
+
+**A descriptor that was added later.** A tester, a model, saw a restore of `S_files/` complete the slide beside an `S.dzi` that had not existed at `--as-of`. The check counted only a descriptor to restore, not one to delete.
+`TestRestoreCompletesNoSlideBesideALaterDescriptor` shows it.
