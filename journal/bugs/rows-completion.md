@@ -16,7 +16,7 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | A restarted job misses a delete, and `changes` hides purges | Fixed | [feed-readers-missed-deletes](completion/feed-readers-missed-deletes.md) | Passes |
 | `--cursor-file` is saved before a piped job has processed anything | Fixed for a job that reads line by line. A pipe does not show what a reader has done with lines that it has read ahead. | [feed-readers-missed-deletes](completion/feed-readers-missed-deletes.md) | None |
 | Python's `require_complete` | Fixed, except for a descriptor that is replaced within 250 ms of its marker | [python-require-complete](completion/python-require-complete.md) | Passes |
-| A changed descriptor or a deleted level leaves the image complete | Fixed, except within 250 ms of the marker. An order without clocks was not built. | [image-stays-complete-after-a-part-changes](completion/image-stays-complete-after-a-part-changes.md) | None; `image_parts_test.go` |
+| A changed descriptor or a deleted level leaves the image complete | Fixed, except within 250 ms of the marker. An order without clocks was built for descriptors, and broke ordinary batches. | [image-stays-complete-after-a-part-changes](completion/image-stays-complete-after-a-part-changes.md) | None; `image_parts_test.go` |
 | `--watch` ignores slides, or is starved | Fixed | [watch-is-starved](completion/watch-is-starved.md) | Passes |
 | `--watch` uploads a purged slide again | Fixed | [watch-uploads-erased-slide](completion/watch-uploads-erased-slide.md), [watch-forgets-erased-slide](completion/watch-forgets-erased-slide.md) | The tester's script passes |
 | Valid uploads fail, the example job crashes, and a temporary name is skipped with 0 | Fixed | [upload-fails-on-slow-link](completion/upload-fails-on-slow-link.md), [upload-accepts-unknown-as-finished](completion/upload-accepts-unknown-as-finished.md), [watch-completes-during-copy](completion/watch-completes-during-copy.md) | Passes |

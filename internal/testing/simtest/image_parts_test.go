@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -104,5 +105,24 @@ func TestKnownBugImageStaysCompleteAfterAnImmediateChangeOfAPart(t *testing.T) {
 			r.Sleep(imagePartDelay)
 			image.requireCompletion(false, "the delete of a level")
 		})
+	})
+}
+
+// The descriptor's shard may apply its part of the batch after the marker's.
+func TestBatchWithADescriptorAndAMarkerCompletesItsImage(t *testing.T) {
+	runWithImages(t, func(r *trial) {
+		var images []markedSlide
+		for index := range 32 {
+			name := fmt.Sprint("study-", index, "/S")
+			image, write := markedSlide{trial: r, name: name + "_files/"}, choose(r.random, r.observer.client.Upload, r.observer.client.PutBatch)
+			for _, result := range write(background, scratchBucket, []client.Tile{r.newTile(name+".dzi", 20), r.newTile(image.name+"0/0", 20), image.getMarker()}) {
+				r.Require(result.Err)
+			}
+			images = append(images, image)
+		}
+		r.Sleep(imagePartDelay)
+		for _, image := range images {
+			image.requireCompletion(true, "a batch with its descriptor")
+		}
 	})
 }

@@ -15,3 +15,9 @@
 - **Tests:** `image_parts_test.go` in `internal/testing/simtest`, and `test_label_image_without_one_of_its_levels_is_incomplete`. Two Python tests accept the cluster's reason now as well as the client's, whichever comes first.
 
 A marker that is acknowledged only after the margin would close the first gap. That was not built: it adds over 250 ms to each image's marker, and with slides of 50 tiles those would be the slowest 2% of all puts.
+
+## What failed: an order without clocks for descriptors
+
+Before each write of a `.dzi`, its leader read the image's state. A completion that it saw there certainly preceded the write, and was ended without the margin. That passed a test of a put right after the marker.
+But one batch with a descriptor, tiles and their marker then left its slide incomplete, whenever the descriptor's shard came second. That is plain use, and to that shard it looks the same as the next call.
+The change was removed. `TestBatchWithADescriptorAndAMarkerCompletesItsImage` failed with it, and stays.
