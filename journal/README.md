@@ -682,6 +682,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A restore completed damaged slides, and left whole ones incomplete](bugs/restore/completion-inferred-from-times.md)
 - [A restore replaced a readable object by a destroyed one](bugs/restore/destroyed-content-restored.md)
 - [One fast monotonic clock misdated changes, and a restore brought a deleted tile back](bugs/restore/fast-clock-misdates-changes.md)
+- [A restore completed an image whose named level was half rewritten](bugs/restore/half-rewritten-image-completed.md)
 - [A legal hold did not keep tiles that were deleted before it](bugs/restore/hold-loses-earlier-deletes.md)
 - [A restore completed an image without its descriptor or its pixels, and hid purged keys](bugs/restore/image-completed-without-a-part.md)
 - [`restore --list` offered times at which a restore deleted the slide](bugs/restore/listed-times-precede-the-slide.md)

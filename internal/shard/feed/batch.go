@@ -19,8 +19,8 @@ const (
 
 // batch sums up consecutive changes of an outbox by slide.
 type batch struct {
-	// changedImages has the time of the last change for each result of tile.ListOuterImages.
-	changedImages map[tile.RoutingKey]int64
+	// changedImages has the times of the changes for each result of tile.ListOuterImages.
+	changedImages map[tile.RoutingKey]tileindex.ChangeSpans
 	// slides is in the order of their first changes.
 	slides []*changedSlide
 	byName map[batchKey]*changedSlide
@@ -48,10 +48,10 @@ func (b *batch) addImageChanges(change tileindex.Change) {
 	bucket, key := change.Key.Split()
 	for _, name := range tile.ListOuterImages(key) {
 		if b.changedImages == nil {
-			b.changedImages = map[tile.RoutingKey]int64{}
+			b.changedImages = map[tile.RoutingKey]tileindex.ChangeSpans{}
 		}
 		image := tile.NewRoutingKey(bucket, name)
-		b.changedImages[image] = max(b.changedImages[image], change.Time)
+		b.changedImages[image] = b.changedImages[image].Add(tileindex.ChangeSpan{First: change.Time, Last: change.Time})
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
@@ -38,7 +39,7 @@ func Start(term *leadership.Term, limits LogLimits, slots ReadSlots) *Feed {
 		Spanning: &SpanningSlides{slides: slides, readings: map[tile.RoutingKey]partsReading{}},
 		Publisher: &Publisher{
 			term: term, slides: slides, outbox: term.State.GetOutbox(), maxBacklogSize: limits.OutboxSize,
-			images:  &imageParts{term: term, added: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1), changedAt: map[tile.RoutingKey]int64{}},
+			images:  &imageParts{term: term, added: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1), changedAt: map[tile.RoutingKey]tileindex.ChangeSpans{}},
 			changed: scheduler.NewSignal(), urgent: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1),
 		},
 		Log: &LogServer{

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -21,12 +22,8 @@ import (
 // The descriptor and the named directories of an image are in other localities than its marker. Their leaders end its
 // completion when they read a change of them from the outbox, whatever has made it. Only a flush waits for that.
 
-const (
-	// The dates of two shards order a change after a marker if they differ by more than imagePartMargin.
-	imagePartMargin = 250 * time.Millisecond
-	// maxPendingImageCount bounds the memory while the shards of the markers are unavailable.
-	maxPendingImageCount = 1 << 16
-)
+// maxPendingImageCount bounds the memory while the shards of the markers are unavailable.
+const maxPendingImageCount = 1 << 16
 
 // imageParts is safe for concurrent use.
 type imageParts struct {
@@ -35,12 +32,12 @@ type imageParts struct {
 	// lock is held while images that were taken from changedAt are in flight.
 	lock  *sched.Semaphore
 	mutex sync.Mutex
-	// changedAt has the last change of a part of each pending image, in Unix milliseconds.
-	changedAt map[tile.RoutingKey]int64
+	// changedAt has the changes of the parts of each pending image.
+	changedAt map[tile.RoutingKey]tileindex.ChangeSpans
 }
 
 // addChanges takes batch.changedImages. A follower gives the images of a backup the states of their sources.
-func (p *imageParts) addChanges(changedAt map[tile.RoutingKey]int64) {
+func (p *imageParts) addChanges(changedAt map[tile.RoutingKey]tileindex.ChangeSpans) {
 	clusterMap := p.term.Maps.GetMap()
 	if len(changedAt) == 0 || !clusterMap.HasLevel(clustermap.Level4) {
 		return
@@ -50,9 +47,11 @@ func (p *imageParts) addChanges(changedAt map[tile.RoutingKey]int64) {
 	for _, image := range slices.Sorted(maps.Keys(changedAt)) {
 		bucket, _ := image.Split()
 		backup := clusterMap.Buckets[bucket].Backup
-		isFollowed := backup.Version != 0 && (backup.FailedOverAt.IsZero() || changedAt[image] < backup.FailedOverAt.UnixMilli())
+		isFollowed := backup.Version != 0 && (backup.FailedOverAt.IsZero() || changedAt[image].GetLast() < backup.FailedOverAt.UnixMilli())
 		if !isFollowed && len(p.changedAt) < maxPendingImageCount {
-			p.changedAt[image] = max(p.changedAt[image], changedAt[image])
+			for _, span := range changedAt[image] {
+				p.changedAt[image] = p.changedAt[image].Add(span)
+			}
 		}
 	}
 	p.added.Notify()
@@ -77,14 +76,14 @@ func (p *imageParts) endPendingCompletions() error {
 	defer p.lock.Release(1)
 	p.mutex.Lock()
 	pending := p.changedAt
-	p.changedAt = map[tile.RoutingKey]int64{}
+	p.changedAt = map[tile.RoutingKey]tileindex.ChangeSpans{}
 	p.mutex.Unlock()
 	images, failures := slices.Sorted(maps.Keys(pending)), make([]error, len(pending))
 	var failedShards sync.Map
 	sched.RunLimited(p.term.Scheduler, len(images), maxParallelCallCount, func(index int) {
 		image := images[index]
 		if failures[index] = p.endCompletion(image, pending[image], &failedShards); failures[index] != nil {
-			p.addChanges(map[tile.RoutingKey]int64{image: pending[image]})
+			p.addChanges(map[tile.RoutingKey]tileindex.ChangeSpans{image: pending[image]})
 		}
 	})
 	if err := cmp.Or(failures...); err != nil {
@@ -94,8 +93,8 @@ func (p *imageParts) endPendingCompletions() error {
 }
 
 // endCompletion makes no call to a shard in failedShards, and adds one that fails.
-func (p *imageParts) endCompletion(image tile.RoutingKey, changedAt int64, failedShards *sync.Map) error {
-	request := &tileindex.PartCompletion{Slide: image, Time: changedAt, EndsBefore: changedAt - imagePartMargin.Milliseconds()}
+func (p *imageParts) endCompletion(image tile.RoutingKey, spans tileindex.ChangeSpans, failedShards *sync.Map) error {
+	request := &tileindex.PartCompletion{Slide: image, Time: spans.GetLast(), EndsBefore: spans.GetLast() - tileindex.ImagePartMargin, PartChanges: spans}
 	var shard clustermap.ShardID
 	err := runWithMap(p.term, func(clusterMap *clustermap.Map) error {
 		shard = clusterMap.FindShard(image + tile.CompletionMarker).ID
@@ -111,11 +110,20 @@ func (p *imageParts) endCompletion(image tile.RoutingKey, changedAt int64, faile
 	return err
 }
 
-// isEndedBy reports whether this shard has the marker of a completion that request ends. Most requests need no commit.
+// isEndedBy reports whether this shard has the marker of a present or past completion that request ends. Most requests need no commit.
 func (s Slides) isEndedBy(request *tileindex.PartCompletion) (isEnded bool, err error) {
 	err = s.term.ReadConfirmed(func() error {
-		part, err := s.readPart(request.Slide, tile.GetKeyRange(request.Slide+tile.CompletionMarker))
-		isEnded = part.IsComplete && part.CompletedAt < request.EndsBefore
+		marker := tile.GetKeyRange(request.Slide + tile.CompletionMarker)
+		part, err := s.readPart(request.Slide, marker)
+		if isEnded = part.IsComplete && part.CompletedAt < request.EndsBefore; isEnded || err != nil {
+			return err
+		}
+		err = s.term.Index.ReadSlides(marker, func(reader *tileindex.SlideReader) {
+			isEnded = reader.HasPeriodEndedBy(request.Slide, request.PartChanges)
+		})
+		if errors.Is(err, tileindex.ErrSlidesUnknown) {
+			return nil
+		}
 		return err
 	})
 	return isEnded, err

@@ -49,6 +49,8 @@ type PartCompletion struct {
 	// EndsBefore, unless 0, only ends a completion that is dated before it, because a part of the image in another locality has
 	// changed at Time. It needs feature level 4.
 	EndsBefore int64 `cbor:"5,keyasint,omitempty"`
+	// PartChanges has that change and the earlier ones, which also end past completions.
+	PartChanges ChangeSpans `cbor:"6,keyasint,omitempty"`
 }
 
 // SlidePart is the state of a slide in one shard.
@@ -203,13 +205,19 @@ func (t *SlideTable) completePart(request *PartCompletion, position Position) {
 // endCompletion counts as a change of the slide, so that no delayed PartCompletion undoes it.
 func (t *SlideTable) endCompletion(request *PartCompletion, position Position) {
 	slide, stamp := t.findSlide(request.Slide), Stamp{Position: position, Time: request.Time}
-	if slide == nil || !slide.IsComplete() || slide.Completion.Time >= request.EndsBefore {
+	if slide == nil {
 		return
 	}
-	slide.endPeriod(request.Time)
-	slide.merge(stamp.getHistory(false))
-	t.markChanged(slide)
-	t.reportChange(Change{Stamp: stamp, Slide: request.Slide, Key: request.Slide + tile.CompletionMarker, Flags: ChangeIsUrgent})
+	if slide.IsComplete() && slide.Completion.Time < request.EndsBefore {
+		slide.endPeriod(request.Time)
+		slide.merge(stamp.getHistory(false))
+		t.markChanged(slide)
+		t.reportChange(Change{Stamp: stamp, Slide: request.Slide, Key: request.Slide + tile.CompletionMarker, Flags: ChangeIsUrgent})
+	}
+	if corrected, isChanged := slide.CompletionHistory.excludeChanges(request.PartChanges); isChanged {
+		slide.CompletionHistory = corrected
+		t.markChanged(slide)
+	}
 }
 
 // hasNestedTiles reports whether slide, which counts no tile, is a nested slide that has tiles.

@@ -60,6 +60,44 @@ func TestChangeOfAPartEndsTheCompletionOfItsImage(t *testing.T) {
 	})
 }
 
+func TestRestoreCompletesNoImageWhosePartWasHalfRewritten(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		store := r.observer.client
+		r.Require(store.CreateBucket(background, scratchBucket))
+		// A shard publishes every 4 s while its changes continue.
+		r.Main.Go(func() {
+			for ; ; r.Sleep(500 * time.Millisecond) {
+				r.Require(getError(store.Put(background, simcluster.Bucket, client.Tile{Key: "busy/tile"})))
+			}
+		})
+		r.Require(store.SetBucketSettings(background, scratchBucket, client.BucketSettings{UndeletePeriod: new(time.Hour)}))
+		for round := range 8 {
+			name := fmt.Sprintf("S%d.zarr/", round)
+			image := r.createImage(name, name+"s0/0", 3)
+			// Every other pair of rounds has the first change in the same publication as the upload.
+			r.Sleep(choose(r.random, time.Second, 2*time.Second) + time.Duration(round/2%2)*imagePartDelay)
+			intactAt := r.Main.WallTime()
+			var halfAt time.Time
+			for index := range 20 {
+				r.Sleep(50 * time.Millisecond)
+				if r.Require(image.putTile(background, r.newTile(fmt.Sprint(name, "s0/", index), 20))); index == 5 {
+					halfAt = r.Main.WallTime()
+				}
+			}
+			if round%2 == 0 {
+				r.Require(image.putTile(background, image.getMarker()))
+			}
+			for _, asOf := range []time.Time{halfAt, intactAt} {
+				r.Sleep(imagePartDelay)
+				r.Require(getError(store.Restore(background, scratchBucket, client.Selection{Prefix: name}, asOf)))
+				r.Sleep(imagePartDelay)
+				image.requireCompletion(asOf.Equal(intactAt), fmt.Sprint("a restore as of ", asOf))
+			}
+		}
+	})
+}
+
 func TestImageKeepsItsCompletionBesideLabelsAndOtherDescriptors(t *testing.T) {
 	runWithImages(t, func(r *trial) {
 		images := []markedSlide{r.createImage("S.zarr/", "S.zarr/s0/0", 3), r.createImage("S_files/", "S.dzi", 3)}
