@@ -2,12 +2,14 @@ package simtest
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/node"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -123,5 +125,48 @@ func TestFullClusterReclaimsAfterItsTilesAreRelabeled(t *testing.T) {
 		}
 		c.deleteMostTiles()
 		c.requirePutsAfterExpiry()
+	})
+}
+
+// TestRandomFullIndexedClusters draws the size of the records, the time of the period, splits and restarts.
+func TestRandomFullIndexedClusters(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 1, 2, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		splitTileCount := choose[int64](random, 0, 0, 1000)
+		options := simcluster.Options{
+			Seed: seed, NodeCount: choose(random, 5, 6, 8), ShardCount: choose(random, 1, 3), CapacitySize: 6 << 20,
+			Settings:  clustermap.Settings{ReclaimTime: indexedReclaimTime, SlideIndexDelay: time.Second, ChunkSize: 32 << 10},
+			Configure: func(config *node.Config) { config.SplitTileCount = splitTileCount },
+		}
+		mix := steadyMix{tileCount: 100, tileSize: 6000, metadataSize: choose(random, 0, 600, 2000)}
+		period, restart := choose(random, "early", "early", "late", "none"), choose(random, "before", "after", "none")
+		runTrial(t, options, func(r *trial) {
+			r.logEvent("%d nodes, %d shards, splits at %d tiles, %d bytes of metadata, period %s, restart %s",
+				options.NodeCount, options.ShardCount, splitTileCount, mix.metadataSize, period, restart)
+			c := &fullIndexedCluster{trial: r, mix: mix}
+			setPeriodIf := func(isDue bool) {
+				if isDue {
+					c.setMixUndeletePeriod(indexedUndeletePeriod)
+				}
+			}
+			// A shutdown of all nodes would delay the expiry by minutes.
+			restartIf := func(isDue bool) {
+				for _, machine := range c.Machines {
+					if isDue {
+						machine.Kill()
+						machine.Start()
+						c.Sleep(3 * time.Second)
+					}
+				}
+			}
+			setPeriodIf(period == "early")
+			c.fillDisks()
+			setPeriodIf(period == "late")
+			restartIf(restart == "before")
+			c.deleteMostTiles()
+			restartIf(restart == "after")
+			c.requirePutsAfterExpiry()
+		})
 	})
 }
