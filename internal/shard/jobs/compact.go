@@ -33,6 +33,7 @@ type compactor struct {
 	// refusedSince is the first refusal for lack of space since the last job that needed no reserve, or 0.
 	// Jobs use the reserve until usesReserveUntil.
 	refusedSince, usesReserveUntil time.Duration
+	pressure                       pressureLimit
 }
 
 // scheduleCompaction starts the jobs that package compaction chooses. The caller holds the runner's lock.
@@ -43,7 +44,7 @@ func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
 			return
 		}
 		victims, cause := c.chooseVictims(clusterMap)
-		if len(victims) == 0 {
+		if len(victims) == 0 || cause == device.CausePressure && !c.admitsPressureJob(clusterMap) {
 			return
 		}
 		if cost := c.startCompaction(victims, cause); !isPaused {
@@ -56,6 +57,9 @@ func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
 func (c *compactor) startCompaction(victims []*state.Segment, cause device.Cause) (cost int64) {
 	for _, victim := range victims {
 		c.tableCredit.recordMove(victim)
+		if cause == device.CausePressure {
+			c.pressure.recordVictim(victim)
+		}
 		cost += int64(victim.LiveBytes) * int64(victim.Layout.GetStoredBytes()) / int64(victim.Layout.TileBytes)
 		if victim.IsShared() {
 			c.sharedPartBytes += victim.LiveBytes

@@ -21,8 +21,8 @@ func (s *Sealer) WaitForStagingCapacity(bucket string, deadline time.Duration) e
 		isHeldForSplit := s.isBacklogBlocked && s.runner.countRunning(jobSplit) > 0
 		hasCapacity := s.hasStagingCapacity() && !isHeldForSplit
 		// Staging bridges an outage, but must not accept what the capacity disks will never take. Audit records
-		// are excepted until staging fills up, because a purge and a recovery wait for them.
-		isFull := s.isFull() && (bucket != tile.AuditBucket || s.hasBacklog())
+		// are excepted until staging fills up, because a recovery waits for them, and always while a purge does.
+		isFull := s.isFull() && (bucket != tile.AuditBucket || s.hasBacklog() && s.runner.countRunning(jobPurge) == 0)
 		progress := s.progress
 		s.runner.unlockShared()
 		if hasCapacity && !isFull {

@@ -25,36 +25,6 @@ func TestKnownBugRepairOfAFullClusterNeedsMoreCapacity(t *testing.T) {
 	})
 }
 
-// The journals fill while a stopped node prevents seals, and the disks can then take only a part of them.
-func TestKnownBugPurgeStaysPendingWithFullDisksAndJournals(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "are pending, expected none", func(t *testing.T) {
-		options := simcluster.Options{NodeCount: 5, ShardCount: 1, CapacitySize: 4 << 20, Configure: func(config *node.Config) {
-			enableAudit(config)
-			config.StagingCode = 0
-			config.JournalCapacity, config.JournalExtentSize = 16<<20, 32<<10
-		}}
-		runTrial(t, options, func(r *trial) {
-			tiles := r.putNumberedTiles("small", 1, 6000)
-			r.fillTo(91)
-			r.Machines[4].Kill()
-			r.Sleep(5 * time.Second)
-			mix := steadyMix{tileCount: 40, tileSize: 24_000}
-			for slide := 100; len(r.putMixSlide(mix, slide)) > 0; slide++ {
-				r.Sleep(100 * time.Millisecond)
-			}
-			r.Machines[4].Start()
-			r.WaitForStatus("a full cluster", time.Minute, func(current *status.Status) bool { return current.FullShardCount > 0 && current.IsFullyRedundant })
-			r.Sleep(10 * time.Second)
-			r.deleteKeyBatch([]string{tiles[0].Key})
-			result, err := r.observer.client.Purge(background, simcluster.Bucket, "small/")
-			if r.Require(err); len(result.PendingNodes) > 0 {
-				r.Fatalf("the nodes %v are pending, expected none", result.PendingNodes)
-			}
-		})
-	})
-}
-
 // About every second seed fails.
 func TestKnownBugPurgeOfSmallSharedSegmentsFailsInAFullCluster(t *testing.T) {
 	t.Parallel()

@@ -31,6 +31,29 @@ func TestReplacedDiskOfAFullClusterIsRepaired(t *testing.T) {
 	})
 }
 
+// The delete of one slide may free no slot above the reserve of compaction. Repair must use every one that there is.
+func TestRepairFillsANodeThatHasLostCapacityUpToItsReserve(t *testing.T) {
+	t.Parallel()
+	const chunkSize = 64 << 10
+	runSeeds(t, 0, 3, func(t *testing.T, seed uint64) {
+		options := simcluster.Options{Seed: seed, NodeCount: 5, ShardCount: 1, CapacityDiskCount: 2, CapacitySize: 4 << 20}
+		options.Settings.ChunkSize = chunkSize
+		runTrial(t, options, func(r *trial) {
+			r.fillUntilRefused()
+			r.Machines[0].CapacityDisks[0].InjectHang(true)
+			r.Require(r.observer.deleteTiles(background, r.chooseKeys("filler-0/", 1)...))
+			r.Sleep(time.Minute)
+			disk := r.GetStatus().Nodes[0].Devices[2]
+			// For a repair, an eightieth of the disk counts toward the quota of checkpoints.
+			usableBytes := disk.SizeBytes - disk.UsedBytes - disk.SizeBytes/40 - max(disk.ReservedBytes-disk.SizeBytes/80, 0)
+			if usableBytes >= chunkSize || disk.UsedBytes > disk.SizeBytes*98/100 {
+				r.Fatalf("%d of %d bytes are used and %d are left for a repair, expected at most 98%% and less than a chunk", disk.UsedBytes, disk.SizeBytes, usableBytes)
+			}
+			r.Machines[0].CapacityDisks[0].InjectHang(false)
+		})
+	})
+}
+
 // The chunks of the lost disk do not fit the node's other disk, on which compaction must keep its reserve.
 func TestRepairLeavesTheReserveOfANodeThatHasLostCapacity(t *testing.T) {
 	t.Parallel()

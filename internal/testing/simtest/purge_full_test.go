@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
+	"stripeseal/internal/storage/device"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -26,6 +28,36 @@ func TestPurgeOfAFullClusterCompletes(t *testing.T) {
 		}
 	})
 
+}
+
+// The journals fill while a stopped node prevents seals, and the disks can then take nothing of them.
+func TestPurgeCompletesWithFullDisksAndJournals(t *testing.T) {
+	t.Parallel()
+	options := simcluster.Options{NodeCount: 5, ShardCount: 1, CapacitySize: 4 << 20, Configure: func(config *node.Config) {
+		enableAudit(config)
+		config.StagingCode = 0
+		config.JournalCapacity, config.JournalExtentSize = 16<<20, 32<<10
+	}}
+	runTrial(t, options, func(r *trial) {
+		tiles := r.putNumberedTiles("small", 1, 6000)
+		r.fillCapacityDisks(device.CauseSeal)
+		r.Machines[4].Kill()
+		r.Sleep(5 * time.Second)
+		slide := 100
+		for _, mix := range []steadyMix{{tileCount: 40, tileSize: 24_000}, {tileCount: 1, tileSize: 6000}} {
+			for ; len(r.putMixSlide(mix, slide)) > 0; slide++ {
+				r.Sleep(100 * time.Millisecond)
+			}
+		}
+		r.Machines[4].Start()
+		r.WaitForStatus("a full cluster", time.Minute, func(current *status.Status) bool { return current.FullShardCount > 0 && current.IsFullyRedundant })
+		r.Sleep(10 * time.Second)
+		r.deleteKeyBatch([]string{tiles[0].Key})
+		result, err := r.observer.client.Purge(background, simcluster.Bucket, "small/")
+		if r.Require(err); len(result.PendingNodes) > 0 {
+			r.Fatalf("the nodes %v are pending, expected none", result.PendingNodes)
+		}
+	})
 }
 
 // Each shard's rewrite of a shared segment frees nothing until the others have followed.

@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
+	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/rpc"
@@ -57,8 +58,13 @@ func checkReclaimWithLargeCheckpoint(t *testing.T, splitTileCount int64) {
 		for _, result := range store.DeleteBatch(background, simcluster.Bucket, deletedKeys) {
 			r.Require(result.Err)
 		}
-		// The smaller checkpoint can end the pressure, so only further puts require the compaction.
+		// The smaller checkpoint can end the pressure. Without puts, compaction may then stop only for the write budget.
 		deletedBytes := int64(len(deletedKeys) * tileSize)
+		r.Sleep(time.Second)
+		r.WaitForStatus("half of the deleted bytes reclaimed, or a spent budget without pressure", 3*reclaimTime, func(current *status.Status) bool {
+			hasPressure := clustermap.GetFillPercent(r.Machines[0].Node.Agent.GetMap().Nodes) >= compaction.PressureFillPercent
+			return current.DeadBytes <= deletedBytes/2 || !hasPressure && current.CapacityAmplification >= 1.9
+		})
 		deadline, acceptedBytes := r.World.Now()+3*reclaimTime, int64(0)
 		for r.Sleep(time.Second); r.GetStatus().DeadBytes > deletedBytes/2 || acceptedBytes < deletedBytes/2; {
 			if r.World.Now() > deadline {
