@@ -1,0 +1,72 @@
+# Wear, space and full disks: every row
+
+The rows are those of section 6 of the known bugs at 35b706de, and each exception that the manual has had since. C is the cost of a seal, and d a segment's dead share.
+
+## Rows
+
+| Row | State | Record |
+|---|---|---|
+| Repeated labels: 2.15x to 2.26x | Fixed | [Tables](space/listing-tables-bypass-the-budget.md), [frees](checkpoints/frees-lift-the-checkpoint-budget.md) |
+| Rescans with 2 KB of metadata: 2.22x | Down to 2.03x. Proof for the rest: one copy is 2.083x. | [Fix](checkpoints/frees-lift-the-checkpoint-budget.md), [proof](recovery/budget-starves-checkpoints.md) |
+| Tiles of 300 bytes with an undelete period: 2.05x | Within 2.0x in the random mixes, which pass on seeds 1 to 40 | [Fix](checkpoints/frees-lift-the-checkpoint-budget.md) |
+| One large file in each slide: 2.14x (a lead) | Not reproduced | Seven processes wrote 1.67x to 1.71x with files of 1.2, 5 and 9 MB. `TestSlidesWithALargeFileStayWithinTheAmplificationLimit` |
+| K30: up to 6x from 85% full | 3.8x became 2.4x in a steady load. Proof for the rest, and a failed attempt. | [Entry](space/pressure-compacts-too-much.md) |
+| Versions keep a full cluster full | Fixed | [Entry](space/versions-take-the-reserve.md) |
+| K30: puts refused at 82% | Not tried. It is a transient after a split, while the checkpoints' quota has both the parent's base and the children's. | [Trace](../decisions/space-rule.md). `TestRandomFullClusters` passes on seeds 1 to 100, and `TestFullClusterIsHealthyAfterARecoveryBesideAStaleSurvivor` on 1 to 48. |
+| A split's child stops reclaiming | Fixed earlier | [Entry](checkpoints/split-child-loses-its-earnings.md) |
+| Table rebuilds starve compaction and checkpoints | Fixed earlier | [Tables](space/listing-tables-bypass-the-budget.md), [lag](recovery/budget-starves-checkpoints.md) |
+| Deleted tiles stay in the audit log's segments | Fixed | [Entry](audit/audit-records-keep-dead-space.md) |
+| K27: no bound under 63% dead | A bound is stated and tested in the model. Proof for repeated waves under 60%, and failed attempts for the gap. | [Entry](space/reclaim-bound-under-load.md) |
+| An oversized capacity file is full at 0.1% | Fixed earlier | [Entry](space/oversized-file-hides-fill-level.md) |
+| O18: `check-stop` approves a stop that refuses puts | Fixed | [Entry](space/check-stop-counts-full-nodes.md) |
+| K31, K32: full SSDs, five nodes, splits, labels, hung disks | Not tried here | They belong to the rows on limits. |
+
+## Full capacity disks
+
+| Exception | State | Record |
+|---|---|---|
+| A repair or drain needs more than the remaining nodes hold | Proof: chunks of six full nodes do not fit five. | `TestKnownBugRepairOfAFullClusterNeedsMoreCapacity` |
+| The smallest nodes stop a repair at 97.5% | Failed attempts | [Entry](space/full-cluster-repair.md) |
+| Compaction without a reserve | Proof: survivors need a new place before their segment is freed, and staging would not survive the SSDs. | [Entry](space/spent-reserve-stops-compaction.md) |
+| A purge stays pending | Fixed | [Entry](purge/purge-pending-on-full-cluster.md) |
+| A purge of small shared segments fails | Failed attempts. It now has a test, with chunks of 16 KiB. | [Attempts](../decisions/space-rule.md) |
+| Full file systems in one rack refuse puts | Proof: two racks cannot hold a stripe that survives either, so a put is refused or loses that promise. | [Entry](space/full-file-systems-of-a-rack-stop-seals.md) |
+| The rack repair repeats its writes | Fixed | [Entry](space/rebalance-writes-to-a-full-file-system.md) |
+
+## Wear above 2.0x
+
+| Exception | State | Record |
+|---|---|---|
+| Over 85% full | See K30 above | |
+| Purges | Proof: a purge rewrites at any d, for C × (2 − d). | [Entry](space/writes-outside-the-budget.md) |
+| Rebalances and drains | Proof: widening writes each byte twice. | [Entry](space/writes-outside-the-budget.md) |
+| Nodes join a full cluster | Proof for 2.1x of the 2.4x | [Entry](space/leveling-of-a-full-cluster.md) |
+| A failure among few uploads | Failed attempt | [Entry](space/writes-outside-the-budget.md) |
+| A restarted node charges no abandoned chunk | Not tried | [Why it is hard](space/writes-outside-the-budget.md) |
+| Trickles | Proof: a durable delete takes 12 KiB every 2 minutes. | [Entry](space/writes-outside-the-budget.md) |
+| A small shard's first wave | Fixed | [Entry](space/first-wave-of-a-small-shard.md) |
+| Large keys and attributes | Proof from 20% of the tile at 3+2. From 15 to 20%: not tried. | [Entry](recovery/budget-starves-checkpoints.md) |
+| A directory for each tiny tile | Proof under 320 bytes, and failed attempts up to 500 | [Entry](space/directory-per-tile-checkpoints.md) |
+| Overwritten tiles that are smaller than their keys | Proof: they are a case of large keys. | [Entry](space/overwritten-segments-outlive-reclaim-time.md) |
+| Multipart overwrites without `read` | Fixed | [Entry](large-objects/write-only-multipart-overwrites.md) |
+| Audited reads; audited tiny tiles | Proof, and a failed attempt | [Entry](audit/audit-log-amplification.md) |
+| Small chunks on ext4 | Not tried. One sync for several chunks might help under load. | [Entry](space/file-system-amplification.md) |
+| Two replicas down, with few writes | Failed attempt: the alternative wrote 2.08x to labels alone. | [Entry](devices/old-ssd-undetected.md) |
+
+## Space that is reclaimed late
+
+| Exception | State | Record |
+|---|---|---|
+| Under one third dead | Proof | [Entry](space/writes-outside-the-budget.md) |
+| The budget is spent | See K27 above | |
+| An unfunded checkpoint, with T under 4 minutes | A trade: the free within T wrote 2.36x and 2.59x. | [Under load](checkpoints/frees-lift-the-checkpoint-budget.md), [after a split](checkpoints/free-after-split-forces-checkpoints.md) |
+| Replaced parts of an open upload | Not tried. A Go client of version 3 may still complete with the old part, and would acknowledge an object without pieces. | `TestReplacedPartsOfAnOpenUploadAreReclaimed` |
+
+## Contradictions
+
+| Row | Result |
+|---|---|
+| X2, X3 | The weaker sentences are necessary, by the proofs for trickles and large keys. The guarantee and the changelog now name those loads. The small shard is fixed. |
+| X6 | Necessary. Three parity chunks need seven nodes with space, since 3+3 exceeds 2.0x. With fewer, a seal has two or puts are refused. The README and the limits now say so. |
+| X11 | Necessary on raw devices. With its table, that table's copy and its header destroyed, a chunk has the bytes of a freed one, unless each free erases all of it. Without discard that doubles the writes. The manual already has the exception; the requirements, which are outside this repository, do not. |
+| X43 | The help of `rebalance` already agrees with the manual. |
