@@ -7,7 +7,7 @@ The rows are those of section 6 of the known bugs at 35b706de, and each exceptio
 | Row | State | Record |
 |---|---|---|
 | Repeated labels: 2.15x to 2.26x | Fixed | [Tables](space/listing-tables-bypass-the-budget.md), [frees](checkpoints/frees-lift-the-checkpoint-budget.md) |
-| Rescans with 2 KB of metadata: 2.22x | Down to 2.03x. Proof for the rest: one copy is 2.083x. | [Fix](checkpoints/frees-lift-the-checkpoint-budget.md), [proof](recovery/budget-starves-checkpoints.md) |
+| Rescans with 2 KB of metadata: 2.22x | Still above 2.0x: 2.18x on processes, 2.03x in the simulation. Proof: one copy is 2.083x. | [Fix](checkpoints/frees-lift-the-checkpoint-budget.md), [proof](recovery/budget-starves-checkpoints.md) |
 | Tiles of 300 bytes with an undelete period: 2.05x | Within 2.0x in the random mixes, which pass on seeds 1 to 40 | [Fix](checkpoints/frees-lift-the-checkpoint-budget.md) |
 | One large file in each slide: 2.14x (a lead) | Not reproduced | Seven processes wrote 1.67x to 1.71x with files of 1.2, 5 and 9 MB. `TestSlidesWithALargeFileStayWithinTheAmplificationLimit` |
 | K30: up to 6x from 85% full | 3.8x became 2.4x in a steady load. Proof for the rest, and a failed attempt. | [Entry](space/pressure-compacts-too-much.md) |

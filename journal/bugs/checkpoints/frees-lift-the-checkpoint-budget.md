@@ -19,7 +19,7 @@ Seed 16 then still wrote 2.01x. A run past its deadline is not charged to the le
 - **Test:** `TestRandomSteadyMixesStayWithinTheAmplificationLimit` passes, and is no longer an expected failure. A mix whose tiles and metadata alone exceed 2.0x must stay within 1.1 times their cost instead.
   A mix with labels that has spent 1.87x of all time may keep dead bytes, as those with large records already could.
 - **Cost:** if a run is unfunded, frees wait for its deadline of 2 minutes, which exceeds T/2 if T is under 4 minutes. Shards whose checkpoints exceed the budget keep more entries on their SSDs.
-- **Still above 2.0x:** rescans of 6 KB tiles with 2 KB of metadata write 2.03x (2.15x before). One copy of each tile and its metadata is 2.083x, and the test stays below that only because its tiles live for 36 s.
+- **Still above 2.0x:** rescans of 6 KB tiles with 2 KB of metadata write 2.03x (2.15x before), and 2.18x on processes (2.22x before, one run each). One copy of each tile and its metadata is 2.083x, and the test stays below that only because its tiles live for 36 s.
   `TestRescansWithLargeMetadataStayWithinTheAmplificationLimit` is still expected to fail. A new leader does not know the uncharged runs of earlier terms.
 
 ## The first attempt (cc14a1f1 and c94a661d, reverted)
