@@ -10,6 +10,7 @@ import (
 
 // The map's fill level lags behind the frees. Without a limit, the shards would compact every due segment over budget
 // before it shows that the pressure has ended, although each of them would be deader, and so cheaper, later.
+// Once the load has stopped, they would not be.
 
 const (
 	// pressureMarginPercent is how far below compaction.PressureFillPercent those frees may take the cluster.
@@ -34,7 +35,8 @@ func (c *compactor) admitsPressureJob(clusterMap *clustermap.Map) bool {
 		limit.freedBytes, limit.resetAt = 0, now+fillReportDelay
 	}
 	excessPercent := c.capacity.getFillPercent(clusterMap) - compaction.PressureFillPercent + pressureMarginPercent
-	return now < limit.unlimitedUntil || limit.freedBytes < int64(excessPercent)*getShardBytesPerPercent(clusterMap)
+	isUnlimited := now < limit.unlimitedUntil || c.node.Budget.isLoadStopped()
+	return isUnlimited || limit.freedBytes < int64(excessPercent)*getShardBytesPerPercent(clusterMap)
 }
 
 func (l *pressureLimit) recordVictim(victim *state.Segment) {

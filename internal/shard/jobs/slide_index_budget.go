@@ -45,10 +45,10 @@ func (x *SlideIndexer) chargeTables(cost, tileBytes int64) bool {
 	totals := x.state.GetTotals()
 	x.tableCredit.update(totals)
 	firstBytes := min(tileBytes, x.tableCredit.tileBytes)
-	budgetBytes := totals.GetCompactionBudget()
+	// The allowance of a first wave would leave too little for the checkpoint that follows a table.
+	turnoverBytes, budgetBytes := totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
 	if 2*firstBytes < tileBytes {
-		turnoverBytes, balance := totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
-		budgetBytes = balance - turnoverBytes*optionalMarginPercent/100 - x.checkpoints.getRequiredBytes() -
+		budgetBytes -= turnoverBytes*optionalMarginPercent/100 + x.checkpoints.getRequiredBytes() +
 			maxBacklogCost*x.state.GetSegments().GetTotals().BacklogBytes
 	} else if x.retention.isTileSegmentWaiting() {
 		budgetBytes -= x.checkpoints.getRequiredBytes()

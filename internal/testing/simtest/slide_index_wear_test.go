@@ -53,3 +53,18 @@ func TestCheckpointOfDeletedBlocksIsReplaced(t *testing.T) {
 		r.WaitForStatus("a smaller checkpoint", time.Minute, func(current *status.Status) bool { return current.CheckpointBytes < size/3 })
 	})
 }
+
+// The tables would cost more than the seals and their checkpoints leave of the budget.
+func TestListingTablesLeaveTheAllowanceOfAFirstWave(t *testing.T) {
+	t.Parallel()
+	options := simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{SlideIndexDelay: 3 * time.Minute}}
+	runTrial(t, options, func(r *trial) {
+		for slide := range 12 {
+			r.putMixSlide(steadyMix{tileCount: 100, tileSize: 6000, metadataSize: 450}, slide)
+		}
+		r.Sleep(5 * time.Minute)
+		if current := r.GetStatus(); current.CapacityAmplification > 1.93 {
+			r.Fatalf("amplification is %.2fx, expected at most 1.93x: %v", current.CapacityAmplification, current.CapacityBytesWritten)
+		}
+	})
+}

@@ -9,3 +9,16 @@
 - **Cost:** relabeled tiles keep their entries on the SSDs while the budget is spent.
 - **Not covered:** the credit is not stored, so each term starts with the shard's live bytes, which allows at most 1/32 of them. It does not know which tiles have had a table. The merge of a block with 1/128 new entries counts as a first table.
 - **Test:** `TestRelabeledSlidesStayWithinTheAmplificationLimit`.
+
+## First tables of tiny tiles
+
+300,000 DeepZoom tiles of 200 bytes on seven processes (3+2), one run each. Their tables cost 0.17x.
+
+| Tables may spend | Amplification | Indexed tiles | `index_bytes` |
+|---|---|---|---|
+| 1.98, without the runs past their deadline (c9ba4a74) | 2.05 | 248,000 | 29 MB |
+| 1.98 | 2.01 | 150,000 | 33 MB |
+| **1.9** | 1.97 | 50,000 | 56 MB |
+
+The checkpoint that follows a table has its blocks and the tombstones of the entries, so a table no longer gets the allowance of a first wave (`TestListingTablesLeaveTheAllowanceOfAFirstWave`).
+**Cost:** at 3+2, most tiles of 200 bytes keep their entries on the SSDs. Another fixer, a model, saw none of 2.6 million flat keys indexed, where c9ba4a74 had indexed 2.16 million.

@@ -4,7 +4,7 @@
 - **Showed as:** a steady load of uniform deletes swung between 87% and 71% full.
 - **Cause:** the map's fill level lags by seconds. Meanwhile the shards compacted every segment that was one third dead, although each would have been deader when its space was needed.
   The smaller the cluster, the more of it they rewrite in that time.
-- **Fix:** in each 5 s, a shard frees over budget only its share of what exceeds 83% (`compact_pressure.go`). There is no limit for 30 s after the cluster was full.
+- **Fix:** in each 5 s, a shard frees over budget only its share of what exceeds 83% (`compact_pressure.go`). There is no limit for 30 s after the cluster was full, or once the load has stopped. Without the latter, `TestFullClusterRefusesWritesAndRecovers` kept a backlog.
 - **Cost:** a wave in a cluster between 85% and 95% leaves more dead bytes until puts need their space.
 - **Test:** `TestPressureCompactsOnlyWhatItsPutsNeed`.
 
