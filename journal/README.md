@@ -169,6 +169,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The second site: each known bug of 35b706de, and each demand of issue 47](bugs/rows-backup.md)
 - [Complete slides: each known bug of 35b706de, and each demand of issue 48](bugs/rows-completion.md)
 - [Restore, undelete and purge: each known bug of 35b706de](bugs/rows-restore.md)
+- [Wear, space and full disks: every row](bugs/rows-space.md)
 - [Writes and retries: the state of each known bug](bugs/rows-writes.md)
 
 ### access
@@ -447,6 +448,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A refused body outlasted the gateway's linger time](bugs/flaky-tests/refused-body-outlasts-linger.md)
 - [`TestSlowReadersYieldTheirMemory` failed now and then](bugs/flaky-tests/slow-reader-test.md)
 - [Two new tests with wall-clock limits failed now and then](bugs/flaky-tests/time-to-error-test.md)
+- [Two tests of full clusters had been weakened](bugs/flaky-tests/weakened-tests-space.md)
 - [Tests that were weakened before 35b706de](bugs/flaky-tests/weakened-tests.md)
 
 ### gateway
@@ -541,7 +543,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A purge hung after a shard of tiny tiles had split](bugs/purge/purge-hangs-after-split.md)
 - [A purge did not report what it had left (rows 48 and 50)](bugs/purge/purge-hides-what-it-left.md)
 - [A purge missed the residue on an old copy of a raw device (row 49)](bugs/purge/purge-misses-old-raw-device.md)
-- [A purge of a full cluster stays pending (open)](bugs/purge/purge-pending-on-full-cluster.md)
+- [A purge of a full cluster stays pending](bugs/purge/purge-pending-on-full-cluster.md)
 - [`purge --prefix study-1` erased names of `study-10` from the audit log](bugs/purge/purge-redacts-other-studies.md)
 - [A purge that kept failing never returned](bugs/purge/purge-repeats-lasting-failure.md)
 - [Four wrong outcomes of a purge](bugs/purge/purge-reports-wrong-outcome.md)
@@ -730,6 +732,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A tile that was overwritten during a split had neither content after a restore](bugs/space/overwrite-during-split-is-not-sealed.md)
 - [Overwritten segments waited for a checkpoint that the budget could not pay for](bugs/space/overwritten-segments-outlive-reclaim-time.md)
 - [A preallocated capacity file took no seals, and a file system without a size no puts](bugs/space/preallocated-file-takes-no-seals.md)
+- [From 85% full, compaction rewrote far more than it had to (K30)](bugs/space/pressure-compacts-too-much.md)
 - [After the replacement of a dead node, no rebalance restored rack redundancy](bugs/space/rebalance-keeps-stripes-too-wide-for-racks.md)
 - [A rebalance never ended if a destination's file system was full](bugs/space/rebalance-writes-to-a-full-file-system.md)
 - [Waves under 63% had no reclaim bound under load (K27)](bugs/space/reclaim-bound-under-load.md)

@@ -21,4 +21,4 @@
 | **1.9** | 1.97 | 50,000 | 56 MB |
 
 The checkpoint that follows a table has its blocks and the tombstones of the entries, so a table no longer gets the allowance of a first wave (`TestListingTablesLeaveTheAllowanceOfAFirstWave`).
-**Cost:** at 3+2, most tiles of 200 bytes keep their entries on the SSDs. Another fixer, a model, saw none of 2.6 million flat keys indexed, where c9ba4a74 had indexed 2.16 million.
+**Cost:** at 3+2, most tiles of 200 bytes keep their entries on the SSDs. At 4+2 all three index the same 242,000 to 246,000, at 1.85x. Another fixer, a model, saw none of 2.6 million flat keys indexed, where c9ba4a74 had indexed 2.16 million.
