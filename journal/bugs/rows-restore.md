@@ -38,11 +38,12 @@
 | The property in the random simulation; no `mayMisdateChanges`; no refusal without faults | Met: `TestRestoresUnderRandomFaults`. It skips the comparison after three wrong clocks. |
 | K17 under the default settings | **Not met** |
 
-## Forced recovery
+## Forced recovery, and later finds
 
 | Bug | State |
 |---|---|
 | A split or a put during `recover` hides tiles from listings | [Fixed](recovery/split-during-recovery-hides-tiles.md); both of the tester's scripts pass |
+| A restore completes an image with a half rewritten level, or beside a later descriptor | [Both](restore/half-rewritten-image-completed.md) [fixed](restore/image-completed-without-a-part.md) |
 | Listings fail after an undone delete | [Fixed](recovery/undone-delete-fails-listings.md), except during a purge |
 | K23: `health` is `ok` beside lost tiles | [Fixed](recovery/health-ok-beside-lost-tiles.md), except for a large object whose pieces are undone |
 | A shard stays degraded | [Fixed](recovery/diverged-replica-never-catches-up.md) |
