@@ -67,6 +67,8 @@ type Search struct {
 	responses       map[protocol.ResponseID]responseTimes
 	counted         []refusalKey
 	isPossibleRetry bool
+	// isApplied means that the request itself is among the applied ones, because its gateway has sent it again.
+	isApplied bool
 }
 
 // NewSearch starts the Search for call. The ages of its applied requests are those at the time of this call.
@@ -76,6 +78,7 @@ func (d *Detector) NewSearch(call *protocol.Call) *Search {
 
 // AddSubject takes the applied requests of subject, newest first. isRepeatable means that applying the request again undoes nothing.
 func (s *Search) AddSubject(subject string, applied []AppliedRequest, isRepeatable bool) {
+	s.isApplied = s.isApplied || slices.ContainsFunc(applied, func(request AppliedRequest) bool { return request.Response == s.call.Digest.Response })
 	switch {
 	case len(applied) == 0:
 	case s.call.IsRetry:
@@ -99,9 +102,9 @@ func (s *Search) AddSubject(subject string, applied []AppliedRequest, isRepeatab
 	}
 }
 
-// Finish reports whether the request must be refused as a possible retry, and counts that refusal.
+// Finish reports whether the request must be refused as a possible retry, and counts the refusal of a further attempt.
 func (s *Search) Finish() bool {
-	if s.isPossibleRetry {
+	if s.isPossibleRetry && !s.isApplied {
 		for _, key := range s.counted {
 			s.detector.refusals.update(key, s.startedAt, func(record refusalRecord) refusalRecord {
 				if own := s.call.Digest.Response; s.call.Digest.MaxAttemptCount > 0 && !slices.Contains(record.attempts, own) {
@@ -132,7 +135,7 @@ func (s *Search) mayRetry(applied []AppliedRequest, key refusalKey) bool {
 		// Commands that have ended before the change count as one caller, or their repetitions would add up.
 		if times := s.getTimes(request.Response); times.closedAt >= s.startedAt-request.ReplacedAge {
 			waitingCount++
-			hasObservedWait = hasObservedWait || times.settledAt != unknownTime
+			hasObservedWait = hasObservedWait || !times.isQuiet
 		}
 	}
 	maxAttemptCount := digest.MaxAttemptCount
@@ -168,6 +171,8 @@ func (s *Search) getTimes(response protocol.ResponseID) responseTimes {
 // responseTimes is a protocol.ResponseState in local times. An age of 0 is sched.Forever.
 type responseTimes struct {
 	settledAt, closedAt time.Duration
+	// isQuiet means that the gateway has seen no sign of a loss: the connection is idle, or it cannot tell.
+	isQuiet bool
 }
 
 // unknownTime is the time of a response whose gateway does not answer, or has crashed.
@@ -176,12 +181,12 @@ const unknownTime = sched.Forever - 1
 func (d *Detector) queryResponse(response protocol.ResponseID) responseTimes {
 	gateway := d.Maps.GetMap().GetNode(clustermap.NodeID(response.Node))
 	if gateway == nil {
-		return responseTimes{unknownTime, unknownTime}
+		return responseTimes{unknownTime, unknownTime, true}
 	}
 	body, err := d.QueryGateway(gateway.Address, wire.AppendUvarint(nil, response.Number))
 	state := protocol.DecodeResponseState(body)
 	if err != nil || state.SettledAge == protocol.UnknownResponseAge {
-		return responseTimes{unknownTime, unknownTime}
+		return responseTimes{unknownTime, unknownTime, true}
 	}
 	convertAge := func(age time.Duration) time.Duration {
 		if age == 0 {
@@ -189,7 +194,7 @@ func (d *Detector) queryResponse(response protocol.ResponseID) responseTimes {
 		}
 		return d.Scheduler.Now() - age
 	}
-	return responseTimes{convertAge(state.SettledAge), convertAge(state.ClosedAge)}
+	return responseTimes{convertAge(state.SettledAge), convertAge(state.ClosedAge), state.IsIdle}
 }
 
 // recentMap remembers a value for at least protocol.MaxUnmarkedRetryDelay after its last update.

@@ -70,6 +70,16 @@ func TestResentAttemptCountsOnce(t *testing.T) {
 	}
 }
 
+func TestResentFirstAttemptUsesUpNoRefusal(t *testing.T) {
+	detector, applied := newDetector(crashedState), newApplied(0)
+	resent := newAttempt(commandDigest, 1)
+	resent.Digest.Response = applied.Response
+	isRefused(detector, resent, applied)
+	if count := countRefusals(detector, commandDigest, 0, applied); count != 2 {
+		t.Errorf("%d retries are refused, expected 2", count)
+	}
+}
+
 // countRefusals repeats a request until it is accepted. Unless connectionID is set, each attempt has its own connection.
 func countRefusals(detector *Detector, digest protocol.RequestDigest, connectionID uint64, applied ...AppliedRequest) (count int) {
 	for ; count < 1000; count++ {
@@ -89,6 +99,7 @@ func TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft(t *testing.T) {
 		"delivered":                {[]protocol.ResponseState{deliveredState}, [3]int{0, 0, 0}},
 		"settled before a change":  {[]protocol.ResponseState{{SettledAge: 30 * time.Second, ClosedAge: 30 * time.Second}}, [3]int{0, 0, 0}},
 		"closed before a change":   {[]protocol.ResponseState{closedState, closedState, closedState}, [3]int{2, 2, 10}},
+		"idle":                     {[]protocol.ResponseState{{IsIdle: true}}, [3]int{2, 2, 10}},
 		"crashed":                  {[]protocol.ResponseState{crashedState}, [3]int{2, 2, 10}},
 		"lost":                     {[]protocol.ResponseState{lostState}, [3]int{2, 29, 10}},
 		"lost before a later call": {[]protocol.ResponseState{deliveredState, lostState}, [3]int{2, 29, 10}},

@@ -163,23 +163,31 @@ func (r *loggedResponse) isSent() bool {
 func (s *Server) GetResponseState(number uint32) protocol.ResponseState {
 	for deadline := time.Now().Add(maxDeliveryWait); ; time.Sleep(deliveryPollInterval) {
 		if age, isInFlight := s.responses.getSettledAge(number); !isInFlight || time.Now().After(deadline) {
-			return protocol.ResponseState{SettledAge: age, ClosedAge: s.responses.getClosedAge(number)}
+			state := s.responses.describeConnection(number)
+			state.SettledAge = age
+			return state
 		}
 	}
 }
 
-// getClosedAge counts the connections of an earlier process as closed long ago.
-func (l *responseLog) getClosedAge(number uint32) time.Duration {
+// describeConnection leaves SettledAge unset. It counts the connections of an earlier process as closed long ago.
+func (l *responseLog) describeConnection(number uint32) (state protocol.ResponseState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch response := l.unconfirmed[number]; {
 	case response == nil:
-		return deliveredAge
-	case response.closedAt == 0:
-		return 0
-	default:
-		return max(sched.Real{}.Now()-response.closedAt, 1)
+		state.ClosedAge = deliveredAge
+	case response.socket != nil:
+		state.IsIdle = response.isIdle()
+	case response.closedAt != 0:
+		state.ClosedAge = max(sched.Real{}.Now()-response.closedAt, 1)
 	}
+	return state
+}
+
+// isIdle describes a response that has not ended.
+func (r *loggedResponse) isIdle() bool {
+	return r.socket.getState() == socketAcknowledged && r.isSent()
 }
 
 // getSettledAge also reports whether the connection's next event may settle the response.
@@ -197,9 +205,9 @@ func (l *responseLog) getSettledAge(number uint32) (age time.Duration, isInFligh
 		response.keepForRetries()
 		return max(now-response.settledAt, 0), false
 	case response.retryDelay > 0:
-		return 0, false
+		return 0, !response.isIdle()
 	}
-	if response.socket.getState() == socketAcknowledged && response.isSent() {
+	if response.isIdle() {
 		return deliveredAge, false
 	}
 	return 0, true

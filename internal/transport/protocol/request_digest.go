@@ -36,14 +36,20 @@ type ResponseState struct {
 	SettledAge time.Duration
 	// ClosedAge is the time since the connection has ended after the response. It is 0 if it is open, or has lost the response.
 	ClosedAge time.Duration
+	// IsIdle means that the connection is open, and has acknowledged the response.
+	IsIdle bool
 }
 
 // Encode returns the body of the RPC's response.
-func (s ResponseState) Encode() []byte { return appendDurations(nil, s.SettledAge, s.ClosedAge) }
+func (s ResponseState) Encode() []byte {
+	return wire.AppendBool(appendDurations(nil, s.SettledAge, s.ClosedAge), s.IsIdle)
+}
 
 // DecodeResponseState leaves a missing field 0.
 func DecodeResponseState(body []byte) (state ResponseState) {
-	readDurations(wire.NewReader(body), &state.SettledAge, &state.ClosedAge)
+	reader := wire.NewReader(body)
+	readDurations(reader, &state.SettledAge, &state.ClosedAge)
+	state.IsIdle = reader.Bool()
 	return state
 }
 

@@ -75,6 +75,7 @@ What failed on the way:
   where the guarantees allow none. So the rule needs a `User-Agent` that can retry. "Unknown client" below, and in the code, means such a library, whose number of attempts is unknown.
 - **Any reset as evidence, for unknown clients.** HAProxy resets the connections that it no longer needs. With one connection for each call, 16 of 48 ordinary puts and deletes got 500 behind the new backend.
   Behind a default HTTP configuration, 18 of 48 did with 2 s of doubt, and 9 with none. A reset now counts only after the key's change, and not behind an HTTP proxy, which the lower case of `host` shows too. 0 of 48 then failed on each of five routes.
+- **An open, idle connection as a sign of a waiting caller.** A second call then failed beside any running command, which `checkUnmarkedCalls` forbids.
 - **500 for rclone's copies.** It had not given up after ten minutes, so a second call would have taken longer. It does not retry 508.
 - **Adding up all responses in doubt,** by reasoning: the last call of each CLI process is in doubt, so the third repetition of a command would fail.
 
