@@ -94,7 +94,7 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 	var listed jobs.UnreadablePage
 	switch credential := s.Agent.GetMap().Credentials[accessKey]; {
 	case s.Agent.AuthorizeAdmin(accessKey, "") == nil:
-		listed, err = shard.ListUnreadable(s.router, s.Agent.GetMap(), start, pageTimeout)
+		listed, err = s.listShardPage(start)
 	case credential.MayImport(credential.Bucket, credential.Prefix):
 		listed, err = s.listInScope(&credential, start)
 	default:
@@ -130,6 +130,18 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 	}, err
 }
 
+// listShardPage is shard.ListUnreadable, and follows the keys that a split is handing to a new shard.
+func (s *Service) listShardPage(start tile.RoutingKey) (jobs.UnreadablePage, error) {
+	const retryDelay = 50 * time.Millisecond
+	for deadline := s.Scheduler.Now() + pageTimeout/2; ; sched.Sleep(s.Scheduler, retryDelay) {
+		listed, err := shard.ListUnreadable(s.router, s.Agent.GetMap(), start, pageTimeout)
+		if protocol.GetStatus(err) != protocol.StatusWrongShard || s.Scheduler.Now() >= deadline {
+			return listed, err
+		}
+		_, _ = s.Agent.RefreshMap(context.Background()) // The leader's pushes update the map too.
+	}
+}
+
 // selectIncompleteObjects returns those of pieceKeys whose objects lack a piece.
 func (s *Service) selectIncompleteObjects(pieceKeys []tile.RoutingKey) ([]tile.RoutingKey, error) {
 	incomplete := make([]tile.RoutingKey, len(pieceKeys))
@@ -151,8 +163,8 @@ func (s *Service) listInScope(credential *clustermap.Credential, start tile.Rout
 		return !credential.MayImport(bucket, name)
 	}
 	for {
+		listed, err := s.listShardPage(start)
 		current := s.Agent.GetMap()
-		listed, err := shard.ListUnreadable(s.router, current, start, pageTimeout)
 		listed.Tiles, listed.Objects = slices.DeleteFunc(listed.Tiles, isOutside), slices.DeleteFunc(listed.Objects, isOutside)
 		listed.Retained, listed.RetainedObjects = slices.DeleteFunc(listed.Retained, isOutside), slices.DeleteFunc(listed.RetainedObjects, isOutside)
 		if err != nil || current.FindShard(listed.Next).Range.Start == listed.Next {
