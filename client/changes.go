@@ -123,7 +123,7 @@ func (o *ChangeOptions) validate(bucket string) error {
 }
 
 // ReadChanges returns one page of the change feed of bucket. The feed has every acknowledged change of the keys that the
-// credential may list, at least once. A page may be empty.
+// credential may list, at least once. A put that a concurrent delete hides from every read is no change. A page may be empty.
 func (c *Client) ReadChanges(ctx context.Context, bucket string, options ChangeOptions) (ChangePage, error) {
 	age, isPast := parsePastCursor(options.Cursor)
 	if isPast {

@@ -56,7 +56,7 @@ func (c *Client) GetBatch(ctx context.Context, bucket string, keys []string) []R
 	return c.readBatch(ctx, protocol.ReadRequest{Bucket: bucket, Keys: keys, Origin: protocol.GetReadOrigin(ctx)})
 }
 
-// Head returns the Info of a tile, without reading a capacity disk.
+// Head returns the Info of a tile. It reads a capacity disk only for a slide that has a slide index.
 func (c *Client) Head(ctx context.Context, bucket, key string) (Info, error) {
 	result := c.readBatch(ctx, newSingleRequest(protocol.GetReadOrigin(ctx), bucket, []string{key}, true))[0]
 	return result.Info, result.Err
