@@ -26,6 +26,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Cluster time](decisions/cluster-time.md)
 - [Coded staging](decisions/coded-staging.md)
 - [Compaction policy](decisions/compaction-policy.md)
+- [Four promises that contradicted each other](decisions/contradictory-promises.md)
 - [Control group: placement, map distribution and counters](decisions/control-group.md)
 - [Damaged state](decisions/damage.md)
 - [Deadlines across restarts and leader changes](decisions/deadlines-across-leaders.md)
@@ -166,6 +167,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 ## Bugs
 
 - [Leads that testers had no time for](bugs/open-leads.md)
+- [The known bugs of version 3: access, audit and the operator's view](bugs/rows-access.md)
 - [The second site: each known bug of 35b706de, and each demand of issue 47](bugs/rows-backup.md)
 - [Complete slides: each known bug of 35b706de, and each demand of issue 48](bugs/rows-completion.md)
 - [Restore, undelete and purge: each known bug of 35b706de](bugs/rows-restore.md)
@@ -195,6 +197,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A Version 2 presigned URL read other objects](bugs/access/presigned-url-reads-archive.md)
 - [Records of uploads and self-copies evaded a quota](bugs/access/records-and-self-copies-evade-a-quota.md)
 - [The response of a scoped restore named a key outside the scope](bugs/access/restore-names-foreign-key.md)
+- [`credential revoke` exits with 1 after revoking, while half of the nodes are lost or down (open)](bugs/access/revoke-fails-beside-lost-nodes.md)
 - [A revocation with an unknown outcome stored a secret key in the audit log](bugs/access/revoke-logs-secret-key.md)
 - [A revoked administrator could create a credential when a partition ended](bugs/access/revoked-administrator-acts-after-partition.md)
 - [A revoked administrator could start a forced recovery on nodes that were cut off](bugs/access/revoked-administrator-fences-majority.md)
@@ -216,6 +219,8 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Audit records kept the space of deleted tiles](bugs/audit/audit-records-keep-dead-space.md)
 - [`audit --slide study-10` showed the hold and the purge of `study-1`](bugs/audit/audit-shows-acts-on-shorter-name.md)
 - [An orderly stop of the cluster lost the last records of Go clients](bugs/audit/cluster-stop-loses-audit-records.md)
+- [The audit log counted more deletes than there were tiles](bugs/audit/concurrent-deletes-count-twice.md)
+- [A crash loses the audit records of its last interval (open)](bugs/audit/crash-loses-audit-records.md)
 - [A denied purge left no audit record](bugs/audit/denied-purge-is-not-audited.md)
 - [The audit log omits a follower's acts](bugs/audit/follower-acts-are-not-audited.md)
 - [A lost batch of the audit log hid the gaps in it](bugs/audit/lost-batch-hides-audit-gap.md)
@@ -673,6 +678,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The health stays `unavailable` after a recovery has undone deletes](bugs/recovery/undone-deletes-keep-health-unavailable.md)
 - [The chunks of a shard that a recovery had undone were never freed](bugs/recovery/undone-shard-leaks-chunks.md)
 - [A recovery that undid a split freed the stripes into which the child had compacted](bugs/recovery/undone-split-frees-compacted-tiles.md)
+- [`unreadable` failed with "key is outside the shard's range"](bugs/recovery/unreadable-fails-during-a-split.md)
 - [`unreadable` listed the key of an open upload](bugs/recovery/unreadable-lists-key-of-open-upload.md)
 - [`unreadable` listed an intact key after an interrupted large put](bugs/recovery/unreadable-lists-key-of-unfinished-put.md)
 - [`unreadable` listed a large object that had been put again](bugs/recovery/unreadable-lists-replaced-object.md)

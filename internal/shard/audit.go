@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/monitoring/audit"
@@ -199,26 +200,45 @@ func (s *Service) recordWrite(sender caller, request *protocol.WriteRequest, res
 	}
 }
 
-// recordDeletes records the tiles of a slice whose commit has ended with err.
-func (s *Service) recordDeletes(sender caller, bucket string, slice *deleteSlice, err error) {
+// recordDeletes records the tiles of a slice whose commit has deleted deletedCount of them, or has ended with err.
+func (s *Service) recordDeletes(sender caller, bucket string, slice *deleteSlice, deletedCount int, err error) {
 	action, outcome := audit.ActionDelete, classifyFailure(err)
 	if sender.accessKey == "" {
 		action = audit.ActionExpire
 	}
 	// The pieces of a large object follow its key, and the audit log's own expiry would never end.
-	if outcome == "" || tile.IsInternalBucket(bucket) || bucket == tile.AuditBucket {
+	if outcome == "" || err == nil && deletedCount == 0 || tile.IsInternalBucket(bucket) || bucket == tile.AuditBucket {
 		return
 	}
 	run := s.Audit.StartRun(sender.getAuditCaller(), bucket)
 	defer run.Finish()
-	for _, block := range slice.blocks {
-		for routingKey := range block.VisitEntries {
-			_, key := routingKey.Split()
-			run.Add(action, outcome, audit.GetSlide(key))
+	// A concurrent write may have taken some tiles. The result does not say which, so each slide keeps one.
+	surplusCount, previous, isFirst := 0, "", true
+	if err == nil {
+		for range slice.visitKeys {
+			surplusCount++
+		}
+		surplusCount -= deletedCount
+	}
+	for routingKey := range slice.visitKeys {
+		_, key := routingKey.Split()
+		if slide := audit.GetSlide(key); surplusCount > 0 && !isFirst && slide == previous {
+			surplusCount--
+		} else {
+			previous, isFirst = slide, false
+			run.Add(action, outcome, slide)
 		}
 	}
-	for _, routingKey := range slice.keys {
-		_, key := routingKey.Split()
-		run.Add(action, outcome, audit.GetSlide(key))
+}
+
+// visitKeys yields the keys of the slice, also those of its blocks.
+func (s *deleteSlice) visitKeys(yield func(tile.RoutingKey) bool) {
+	for _, block := range s.blocks {
+		for key := range block.VisitEntries {
+			if !yield(key) {
+				return
+			}
+		}
 	}
+	slices.Values(s.keys)(yield)
 }

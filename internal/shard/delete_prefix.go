@@ -99,7 +99,7 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	if isDuplicate {
 		return nil, cmp.Or[error](err, errUnknownSliceEnd) // Sequencer.Refuse returns the result.
 	}
-	w.service.recordDeletes(sender, request.Bucket, &slice, err)
+	w.service.recordDeletes(sender, request.Bucket, &slice, result.DeletedCount, err)
 	response.DeletedCount = result.DeletedCount
 	return response, err
 }

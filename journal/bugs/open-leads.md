@@ -279,5 +279,4 @@ Nobody attacked what came later: checkpoints without the catalog (a stored form 
 - A gateway's timeout does not cancel the leader's chunk reads. A silent leader's connection is reset after 700 ms, and its payloads are sent again.
 - 13% of an ingest's requests are sent twice, after a stale fence. At the start of 600 nodes, 2,780 snapshots were installed.
 - All heartbeats reach one node, and each `status` commits all counters.
-- A scoped restore's `Next` may reveal a foreign key after 32,768 visits.
 - Not tried: growth past 48 nodes with faults while the control group moves, two really slow nodes among 10 to 24, and wrong clocks with paced rounds.

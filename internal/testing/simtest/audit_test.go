@@ -237,3 +237,23 @@ func TestLossOfEverySSDLeavesAGapInTheAuditLog(t *testing.T) {
 		}
 	})
 }
+
+func TestConcurrentPrefixDeletesAuditEachTileOnce(t *testing.T) {
+	t.Parallel()
+	const slideCount, tileCount = 6, 1500
+	options := simcluster.Options{NodeCount: 5, ShardCount: 3, Settings: clustermap.Settings{SlideIndexDelay: time.Second}, Configure: enableAudit}
+	runTrial(t, options, func(r *trial) {
+		for index := range slideCount {
+			if r.putRandomKeys(fmt.Sprint("study/slide-", index), tileCount, 1000, 20); index == slideCount/2 {
+				r.Sleep(time.Minute) // The slides so far get slide indexes.
+			}
+		}
+		deleteStudy := func() {
+			r.Require(getError(r.observer.client.DeletePrefix(background, simcluster.Bucket, "study/", time.Time{})))
+		}
+		r.runParallel(deleteStudy, deleteStudy, deleteStudy)
+		if count, _ := r.countAudited(auditlog.Filter{Actions: []audit.Action{audit.ActionDelete}}); count != slideCount*tileCount {
+			r.Fatalf("the audit log has %d deletes, expected %d", count, slideCount*tileCount)
+		}
+	})
+}

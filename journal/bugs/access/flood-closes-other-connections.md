@@ -11,4 +11,9 @@
   it would spare 37% of the handshakes during 4,096 new connections, but close some under a smaller flood, of which the present order closes none.
 
 Row 51 stays: a crash loses the audit records of its last interval (`TestKnownBugCrashLosesAuditRecords`), and the query shows a gap (`TestQueryOfALostAuditRecordShowsAGap`).
-Keeping them needs a replicated write before every answer, also of a read. That was not tried.
+[An attempt](../audit/crash-loses-audit-records.md) to keep them halved the rate of reads.
+
+## No fix exists for callers of one address
+
+Before its first request, a connection has only an address. Take limit + 1 silent connections from one address. The gateway must close one, and its input is the same whichever of them is the honest caller.
+So in one of these runs it closes that caller's. The same holds for limit + 1 bodies that progress equally, with one credential and one address. Only a further identity helps, such as a credential for each application.

@@ -43,3 +43,6 @@ More witnesses in larger clusters need no code: a position goes to the members o
 The proof assumes equal bytes, but `cp` and `tar` also change a file's inode and birth time. A node records those of its journal's manifest. If they differ at a start, its replicas need three reports
 in place of two, so one is from a voter that has seen any commit. Snapshots, `dd` and overwrites in place keep both, and stay a limit.
 `TestOldFileCopyOfAMachineWaitsForAPeerThatHeardFromIt` covers it. The record was first named `journal-identity`, which every release takes for a damaged extent.
+
+A file system without birth times, such as XFS version 4 or ext4 with inodes of 128 bytes, leaves only the inode number, which a copy may get again. That is from reading, and docs/limits.md names it.
+A refusal to start there would stop nodes that run today, and the inode's generation would make each of them look copied once. Neither was built.
