@@ -737,6 +737,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A capacity file above its file system's size hid the fill level](bugs/space/oversized-file-hides-fill-level.md)
 - [A tile that was overwritten during a split had neither content after a restore](bugs/space/overwrite-during-split-is-not-sealed.md)
 - [Overwritten segments waited for a checkpoint that the budget could not pay for](bugs/space/overwritten-segments-outlive-reclaim-time.md)
+- [A padded segment stayed although it was 83% dead](bugs/space/padding-keeps-a-dead-segment.md)
 - [A preallocated capacity file took no seals, and a file system without a size no puts](bugs/space/preallocated-file-takes-no-seals.md)
 - [From 85% full, compaction rewrote far more than it had to (K30)](bugs/space/pressure-compacts-too-much.md)
 - [After the replacement of a dead node, no rebalance restored rack redundancy](bugs/space/rebalance-keeps-stripes-too-wide-for-racks.md)

@@ -35,8 +35,8 @@ const (
 type Candidate struct {
 	// TileBytes is the size of all its tiles, and LiveBytes that of the live ones.
 	TileBytes, LiveBytes int
-	// StoredBytes is its size on capacity disks.
-	StoredBytes int
+	// StoredBytes is its size on capacity disks, and PaddingBytes the part of that which padding and its parity take.
+	StoredBytes, PaddingBytes int
 	// SinceLastDelete is the time since a tile of its slide was deleted, SinceDue the time since IsDue
 	// became true, and Age the time since it was written.
 	SinceLastDelete, SinceDue, Age time.Duration
@@ -117,7 +117,10 @@ func (c *Conditions) isFunded(candidate *Candidate, jobCost int64) bool {
 	isOverdue, isSelfPaying := c.isOverdue(candidate), candidate.isSelfPaying()
 	switch {
 	case c.isUnavoidable(candidate):
-		return isSelfPaying || jobCost <= max(c.BudgetBytes, c.BalanceBytes)
+		// No further turnover repeats the padding, so the dead share that the manual states is enough.
+		unpadded := *candidate
+		unpadded.StoredBytes -= candidate.PaddingBytes
+		return unpadded.isSelfPaying() || jobCost <= max(c.BudgetBytes, c.BalanceBytes)
 	case jobCost > c.BudgetBytes && !isSelfPaying:
 		return false
 	case isOverdue && isSelfPaying:

@@ -145,10 +145,12 @@ func (c *compactor) listCandidates(segments []*state.Segment) []compaction.Candi
 	}
 	candidates := make([]compaction.Candidate, len(segments))
 	for index, candidate := range segments {
+		layout := candidate.Layout
 		candidates[index] = compaction.Candidate{
 			TileBytes:       candidate.AttributedBytes,
 			LiveBytes:       candidate.LiveBytes,
-			StoredBytes:     candidate.GetAttributedPart(candidate.Layout.GetStoredBytes()),
+			StoredBytes:     candidate.GetAttributedPart(layout.GetStoredBytes()),
+			PaddingBytes:    candidate.GetAttributedPart(layout.GetPaddingBytes() * layout.GetWidth() / layout.DataCount),
 			SinceLastDelete: now - lastDeleteAt[candidate.FirstKey.GetLocality()],
 			SinceDue:        getTimeSince(candidate.DueAt, clusterTime.Timestamp),
 			Age:             now - candidate.AddedAt,

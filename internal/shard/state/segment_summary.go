@@ -116,7 +116,7 @@ func (t *SegmentTotals) addCounted(s countedSegment, sign int) {
 	addIf(compaction.IsDue(s.attributedBytes, s.liveBytes) && (s.liveBytes > 0 || !s.hasReferences), &t.BacklogBytes, deadBytes)
 	addIf(!s.hasOwner, &t.OwnedCount, 1)
 	addIf(!s.hasOwner, &t.StoredBytes, layout.GetStoredBytes())
-	addIf(!s.hasOwner, &t.PaddingBytes, layout.DataCount*layout.ChunkDataSize-layout.GetDirectoryOffset()-layout.DirectorySize)
+	addIf(!s.hasOwner, &t.PaddingBytes, layout.GetPaddingBytes())
 }
 
 // NodeChunks describes the chunks that a shard's segments have on one node.

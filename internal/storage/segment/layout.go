@@ -80,6 +80,11 @@ func (l *Layout) GetChunkID(position int) chunkstore.ChunkID {
 // GetDirectoryOffset returns the size of the tiles and their trailers.
 func (l *Layout) GetDirectoryOffset() int { return l.TileBytes + l.TrailerBytes }
 
+// GetPaddingBytes returns the unused bytes of the data chunks.
+func (l *Layout) GetPaddingBytes() int {
+	return l.DataCount*l.ChunkDataSize - l.GetDirectoryOffset() - l.DirectorySize
+}
+
 // GetStoredBytes returns the bytes that the segment takes on capacity disks.
 func (l *Layout) GetStoredBytes() int {
 	return l.GetWidth() * (l.ChunkDataSize + chunkstore.HeaderSize)

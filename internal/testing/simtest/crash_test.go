@@ -72,7 +72,8 @@ var crashCases = []crashCase{
 		prepare: func(r *trial) { r.Require(r.observer.putTiles(background, r.newSlide("staged", 10)...)) },
 		start: func(r *trial) {
 			r.runParallel(
-				func() { _ = r.observer.putTiles(background, r.newSlide("new", 12)...) },
+				// With half a stripe beyond its threshold, a seal has no random delay.
+				func() { _ = r.observer.putTiles(background, r.newSlide("new", 24)...) },
 				func() { r.raceWithRelocation("", device.CauseSeal) })
 		},
 		isComplete: func(r *trial) bool { return r.coverage["finished a job: seal"] > 0 && r.GetStatus().SegmentCount > 0 },
