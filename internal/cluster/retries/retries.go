@@ -23,6 +23,9 @@ import (
 // maxRaisedAttemptCount is the most attempts of a command that is set to more than its default.
 const maxRaisedAttemptCount = 30
 
+// maxOvertakenAge replaces protocol.MaxUnmarkedRetryDelay for a response of a failed gateway, once a later call has been applied.
+const maxOvertakenAge = 5 * time.Minute
+
 // Detector is the state of one term of a leader. It is safe for concurrent use.
 type Detector struct {
 	Scheduler sched.Scheduler
@@ -31,8 +34,9 @@ type Detector struct {
 	QueryGateway func(address string, request []byte) ([]byte, error)
 
 	refusals recentMap[refusalKey, refusalRecord]
-	// delivered saves queries.
+	// delivered saves queries. closed has the times of ended connections, which are final, and outlast a crash of their gateway.
 	delivered recentMap[protocol.ResponseID, bool]
+	closed    recentMap[protocol.ResponseID, responseTimes]
 }
 
 // AppliedRequest is an earlier request with the same digest.
@@ -40,8 +44,8 @@ type AppliedRequest struct {
 	Response protocol.ResponseID
 	// Age is the time since its change. ReplacedAge is at least the time since the first later change of its subject.
 	Age, ReplacedAge time.Duration
-	// HasIndirectConfirmation means that the response counts as delivered if its gateway cannot tell.
-	HasIndirectConfirmation bool
+	// These count if the gateway cannot tell: a later request of the same connection, and a much later one of the same process.
+	HasNextRequest, HasGatewayContinued bool
 }
 
 // refusalKey is one subject of an applied request.
@@ -126,16 +130,25 @@ func (s *Search) mayRetry(applied []AppliedRequest, key refusalKey) bool {
 		return true
 	}
 	var hasUnsettled, hasObservedWait bool
-	waitingCount := 0
-	for _, request := range applied {
+	// Only the attempts of calls that have repeated each other add up. Any other call has followed a full series of refusals.
+	waitingCount, runCount, isNewestRun := 0, 0, true
+	for index, request := range applied {
+		if index > 0 && request.ReplacedAge != applied[index-1].Age {
+			runCount, isNewestRun = 0, false
+		}
 		if request.Age > protocol.MaxUnmarkedRetryDelay && !isRefusalRecent || s.isSettled(request) {
 			continue
 		}
+		times := s.getTimes(request.Response)
+		isUnknown := times.settledAt == unknownTime
+		if isUnknown && !isNewestRun && request.Age > maxOvertakenAge {
+			continue
+		}
 		hasUnsettled = true
-		// Commands that have ended before the change count as one caller, or their repetitions would add up.
-		if times := s.getTimes(request.Response); times.closedAt >= s.startedAt-request.ReplacedAge {
-			waitingCount++
-			hasObservedWait = hasObservedWait || !times.isQuiet
+		// Commands that have ended before the change count as one caller.
+		if times.closedAt >= s.startedAt-request.ReplacedAge && (!isUnknown || !request.HasGatewayContinued) {
+			runCount++
+			waitingCount, hasObservedWait = max(waitingCount, runCount), hasObservedWait || !times.isQuiet
 		}
 	}
 	maxAttemptCount := digest.MaxAttemptCount
@@ -152,7 +165,8 @@ func (s *Search) isSettled(applied AppliedRequest) bool {
 		return true
 	}
 	settledAt := s.getTimes(applied.Response).settledAt
-	if settledAt == unknownTime && applied.HasIndirectConfirmation || settledAt < s.startedAt-applied.Age {
+	isConfirmed := applied.HasNextRequest || s.call.Digest.HasUnknownClient && applied.HasGatewayContinued
+	if settledAt == unknownTime && isConfirmed || settledAt < s.startedAt-applied.Age {
 		s.detector.delivered.update(applied.Response, s.startedAt, func(bool) bool { return true })
 		return true
 	}
@@ -163,6 +177,11 @@ func (s *Search) getTimes(response protocol.ResponseID) responseTimes {
 	times, isQueried := s.responses[response]
 	if !isQueried {
 		times = s.detector.queryResponse(response)
+		if known := s.detector.closed.get(response); times.settledAt == unknownTime && known.closedAt != 0 {
+			times = known
+		} else if times.closedAt < unknownTime {
+			s.detector.closed.update(response, s.startedAt, func(responseTimes) responseTimes { return times })
+		}
 		s.responses[response] = times
 	}
 	return times

@@ -98,7 +98,7 @@ func TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft(t *testing.T) {
 	}{
 		"delivered":                {[]protocol.ResponseState{deliveredState}, [3]int{0, 0, 0}},
 		"settled before a change":  {[]protocol.ResponseState{{SettledAge: 30 * time.Second, ClosedAge: 30 * time.Second}}, [3]int{0, 0, 0}},
-		"closed before a change":   {[]protocol.ResponseState{closedState, closedState, closedState}, [3]int{2, 2, 10}},
+		"closed before a change":   {[]protocol.ResponseState{closedState, {ClosedAge: 90 * time.Second}, {ClosedAge: 150 * time.Second}}, [3]int{2, 2, 10}},
 		"idle":                     {[]protocol.ResponseState{{IsIdle: true}}, [3]int{2, 2, 10}},
 		"crashed":                  {[]protocol.ResponseState{crashedState}, [3]int{2, 2, 10}},
 		"lost":                     {[]protocol.ResponseState{lostState}, [3]int{2, 29, 10}},
@@ -107,7 +107,12 @@ func TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft(t *testing.T) {
 	} {
 		var applied []AppliedRequest
 		for number := range test.states {
-			applied = append(applied, newApplied(uint32(number)))
+			// Each call is replaced by the one before it in the list, which repeats it.
+			request := newApplied(uint32(number))
+			if number > 0 {
+				request.ReplacedAge, request.Age = applied[number-1].Age, applied[number-1].Age+time.Minute
+			}
+			applied = append(applied, request)
 		}
 		counts := [3]int{
 			countRefusals(newDetector(test.states...), commandDigest, 0, applied...),
@@ -144,5 +149,33 @@ func TestLostResponseOfAnUnknownClientCausesOneSeriesOfRefusals(t *testing.T) {
 	countRefusals(detector, unknownDigest, 0, newApplied(0))
 	if count := countRefusals(detector, unknownDigest, 0, newApplied(1), newApplied(0)); count != 0 {
 		t.Errorf("the call after an applied one has %d refusals, expected 0", count)
+	}
+}
+
+func TestCrashOfAGatewayDoesNotAddUpEarlierCalls(t *testing.T) {
+	var alternating, repeated []AppliedRequest
+	for number := range 10 {
+		request := newApplied(0)
+		request.Age = time.Duration(number+1) * 10 * time.Second
+		request.ReplacedAge = request.Age - 5*time.Second
+		alternating = append(alternating, request)
+		request.ReplacedAge, request.HasGatewayContinued = request.Age-10*time.Second, number > 0
+		repeated = append(repeated, request)
+	}
+	for _, applied := range [][]AppliedRequest{alternating, repeated} {
+		if count := countRefusals(newDetector(crashedState), commandDigest, 1, applied...); count != 2 {
+			t.Errorf("%d refusals, expected 2", count)
+		}
+	}
+}
+
+func TestSettledResponseStaysSettledAfterACrashOfItsGateway(t *testing.T) {
+	states := []protocol.ResponseState{{SettledAge: 30 * time.Second, ClosedAge: 30 * time.Second}}
+	detector := newDetector(states...)
+	for range 2 {
+		if count := countRefusals(detector, commandDigest, 1, newApplied(0)); count != 0 {
+			t.Errorf("%d refusals in the state %+v, expected 0", count, states[0])
+		}
+		states[0] = crashedState
 	}
 }

@@ -66,9 +66,9 @@ var unmarkedProfiles = []retryProfile{
 	{product: "rclone/", maxAttemptCount: 30, isCommand: true},
 }
 
-// rcloneCommitProfile describes rclone's copies and completions. They have IDs, but rclone deletes the key if it then
-// finds other content there, and starts another pass with a new ID and a new upload. The count is that of its passes.
-var rcloneCommitProfile = retryProfile{product: "rclone/", maxAttemptCount: 3, isCommand: true}
+// rcloneCommitProfile describes rclone's writes that have IDs, except the steps before a completion. It repeats a failed call
+// with a new ID until it gets a response, and in two further passes. It also deletes a key whose content differs after a copy.
+var rcloneCommitProfile = retryProfile{product: "rclone/", maxAttemptCount: 4, isCommand: true}
 
 // statusUnknownOutcomeFinal replaces 500 for rcloneCommitProfile. rclone would repeat each pass a hundred times, for ten minutes.
 const statusUnknownOutcomeFinal = http.StatusLoopDetected
@@ -77,17 +77,17 @@ const statusUnknownOutcomeFinal = http.StatusLoopDetected
 var forkUnsafeProducts = []string{"aws-sdk-cpp/", "aws-sdk-rust/"}
 
 // findRetryProfile returns nil for a client that has unique IDs, or is not known to retry. attempt is amz-sdk-request.
-// isCommit means a CopyObject or a CompleteMultipartUpload.
-func findRetryProfile(userAgent, sdkID, attempt string, isCommit bool) *retryProfile {
-	if isCommit && strings.Contains(userAgent, rcloneCommitProfile.product) {
-		return &rcloneCommitProfile
-	}
+// isUploadStep means the creation, a part or the abort of an upload.
+func findRetryProfile(userAgent, sdkID, attempt string, isUploadStep bool) *retryProfile {
 	if sdkID == "" || hasAttemptField(attempt, "max=1") {
 		for index := range unmarkedProfiles {
 			if strings.Contains(userAgent, unmarkedProfiles[index].product) {
 				return &unmarkedProfiles[index]
 			}
 		}
+	}
+	if !isUploadStep && strings.Contains(userAgent, rcloneCommitProfile.product) {
+		return &rcloneCommitProfile
 	}
 	for _, product := range forkUnsafeProducts {
 		if sdkID != "" && strings.Contains(userAgent, product) {

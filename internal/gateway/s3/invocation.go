@@ -34,9 +34,8 @@ func (r *request) identifyWrite() error {
 	r.connection.writeOptions.ReadsSource = r.Headers.Has("x-amz-copy-source")
 	current := &r.connection.arrival
 	sdkID, attempt := r.Headers.Get("amz-sdk-invocation-id"), r.Headers.Get("amz-sdk-request")
-	isCompletion := r.Method == http.MethodPost && r.Query.Has(uploadIDParameter)
-	isCommit := isCompletion || r.connection.writeOptions.ReadsSource && !r.Query.Has(uploadIDParameter)
-	profile := findRetryProfile(r.Headers.Get("user-agent"), sdkID, attempt, isCommit)
+	isUploadStep := r.Query.Has(uploadsParameter) || r.Query.Has(uploadIDParameter) && r.Method != http.MethodPost
+	profile := findRetryProfile(r.Headers.Get("user-agent"), sdkID, attempt, isUploadStep)
 	current.isRetry = sdkID != "" && !hasAttemptField(attempt, "attempt=1")
 	if sdkID != "" && profile == nil {
 		current.invocationID = r.deriveInvocationID(sdkID, "")

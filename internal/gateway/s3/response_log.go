@@ -170,13 +170,13 @@ func (s *Server) GetResponseState(number uint32) protocol.ResponseState {
 	}
 }
 
-// describeConnection leaves SettledAge unset. It counts the connections of an earlier process as closed long ago.
+// describeConnection leaves SettledAge unset.
 func (l *responseLog) describeConnection(number uint32) (state protocol.ResponseState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch response := l.unconfirmed[number]; {
 	case response == nil:
-		state.ClosedAge = deliveredAge
+		state.ClosedAge = l.stopped.getClosedAge(number)
 	case response.socket != nil:
 		state.IsIdle = response.isIdle()
 	case response.closedAt != 0:

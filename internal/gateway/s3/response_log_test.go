@@ -32,3 +32,29 @@ func TestDeliveredResponsesAreKnownAfterAnOrderlyRestart(t *testing.T) {
 		checkEqual(t, "settled age", age, expected)
 	}
 }
+
+func TestSettledResponseStaysSettledAfterAnOrderlyRestart(t *testing.T) {
+	var stopped, restarted responseLog
+	response := stopped.add(&loggedResponse{})
+	stopped.endResponse(response, 0)
+	stopped.getSettledAge(response.number)
+	response.settledAt -= time.Minute
+	restarted.decode(stopped.encode())
+	age, _ := restarted.getSettledAge(response.number)
+	checkEqual(t, "the settled age is over 59 s", age > 59*time.Second && age < deliveredAge, true)
+}
+
+func TestResponseFileOfVersion1IsRead(t *testing.T) {
+	var log responseLog
+	log.decode([]byte{1, 7, 0, 0, 0, 2, 0, 0, 0, 8, 0, 0, 0})
+	for number, expected := range map[uint32]time.Duration{7: deliveredAge, 8: 0, 9: unknownAge} {
+		age, _ := log.getSettledAge(number)
+		checkEqual(t, "settled age", age, expected)
+	}
+}
+
+func TestRcloneHasADigestUnlessItsWriteIsAStepOfAnUpload(t *testing.T) {
+	checkEqual(t, "profile of a delete", findRetryProfile("rclone/v1.73.3", "a", "attempt=1; max=10", false), &rcloneCommitProfile)
+	checkEqual(t, "attempts of a put", findRetryProfile("rclone/v1.73.3", "a", "attempt=1; max=1", false).maxAttemptCount, 30)
+	checkEqual(t, "profile of a part", findRetryProfile("rclone/v1.73.3", "a", "attempt=1; max=10", true), nil)
+}

@@ -56,7 +56,7 @@ func describeApplied(write *Write, applied []writehistory.DigestWrite, now time.
 		}
 		described = append(described, retries.AppliedRequest{
 			Response: found.InvocationID.GetResponseID(), Age: now.Sub(time.UnixMilli(found.ModifiedAt)), ReplacedAge: now.Sub(time.UnixMilli(found.ReplacedAt)),
-			HasIndirectConfirmation: found.HasNextRequest || digest.HasUnknownClient && found.HasGatewayContinued,
+			HasNextRequest: found.HasNextRequest, HasGatewayContinued: found.HasGatewayContinued,
 		})
 	}
 	return described

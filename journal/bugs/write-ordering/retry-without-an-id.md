@@ -84,6 +84,13 @@ What failed on the way:
 **Cost.** An unknown client's write takes 16 more bytes in the history, and its failed conditions ask the leader. At 3,000 puts a second on five nodes of a busy machine, two alternating runs took 26.7 and 30.1 s of CPU before, and 30.9 and 26.3 s after.
 Eight threads that raced on four keys without retries had no error in 3,432 requests with reused connections, nor in 1,834 without. The refusals after a fault are in [Write ordering](../../../docs/write-ordering.md#retries-without-a-unique-id).
 
+The tester of these fixes, a model, found two more with the real clients:
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| After an outage of 150 s, rclone's retry of a delete removed a later put. | rclone repeats a failed SDK call under a new ID. All its calls but the steps of an upload now have a digest, with one refusal for that repetition and two for its passes. A second call in doubt therefore fails once. | `TestRcloneHasADigestUnlessItsWriteIsAStepOfAnUpload`; the tester's script |
+| After a crash of an idle gateway, 6 of 12 repeated CLI commands failed: a regression of the sum above. After an orderly restart, s5cmd took 50 s. | Only calls that repeat each other add up, and not if the gateway has gone on after them. A leader remembers ended connections. The response file, now version 2, has their times. | `TestCrashOfAGatewayDoesNotAddUpEarlierCalls`, `TestSettledResponseStaysSettledAfter...` |
+
 ## What remains
 
 Each proof has two runs in which all nodes get the same bytes at the same times. In X the request is a retry, and must not be applied. In Y it is a new call.
