@@ -64,7 +64,8 @@ func DescribeCursor(text string) (CursorInfo, error) {
 const pastCursorPrefix = CursorNow + "-"
 
 // FormatPastCursor is for `import --follow`. Its page is empty, and has the cursor that CursorNow has stood for age ago, or the
-// start of the feed if that is later. HasMore is false, so that a gateway does not extend the page.
+// start of the feed if that is later. That is refused if the bucket is younger, or a forced recovery has run since.
+// HasMore is false, so that a gateway does not extend the page.
 // A gateway of version 3.0 refuses it as invalid.
 func FormatPastCursor(age time.Duration) string { return pastCursorPrefix + age.String() }
 

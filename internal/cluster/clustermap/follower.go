@@ -19,7 +19,7 @@ type Backup struct {
 	CredentialCount int `json:"credential_count,omitempty"`
 	// ResetAt, unless zero, is the time of the last reset, which has confirmed the deletes before it. It needs Level4.
 	ResetAt time.Time `json:"reset_at,omitzero"`
-	// HasFailedBack means that a reset has ended a failover of the bucket. It needs Level4.
+	// HasFailedBack means that the last reset has ended a failover of the bucket. It needs Level4.
 	HasFailedBack bool `json:"has_failed_back,omitempty"`
 }
 

@@ -53,7 +53,7 @@ func planBackupChange(current *state, table followerTable, request *AdminRequest
 			forgetRevocations(&access, request.Bucket)
 		}
 		if current.HasLevel(clustermap.Level4) {
-			reset.ResetAt, reset.HasFailedBack = now.UTC(), bucket.Backup.HasFailedBack || endsFailback
+			reset.ResetAt, reset.HasFailedBack = now.UTC(), endsFailback
 		}
 		bucket.Backup, access.Standby = reset, access.Standby.replace(request.Bucket, nil)
 		changes, err := planBucketAndAccess(current, request.Bucket, &bucket, &access)

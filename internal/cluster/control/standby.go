@@ -54,11 +54,11 @@ func revokeStandby(current *state, access *accessRecord, accessKey string) {
 	}
 }
 
-// isAfterFailback reports whether the revocation of credential is the last step of a failback, although it follows the
-// reset. The source then decides again whether the credential is valid, as after forgetRevocations.
+// isAfterFailback reports whether the revocation of credential is the last step of a failback, between its reset and
+// the start of its followers. The source then decides again whether the credential is valid, as after forgetRevocations.
 func isAfterFailback(current *state, credential *clustermap.Credential) (hasFailedBack bool) {
 	for name, bucket := range current.Buckets {
-		if credential.MayBeCopied(name) && !bucket.Backup.FailedOverAt.IsZero() {
+		if credential.MayBeCopied(name) && bucket.Backup.Version != 0 {
 			return false
 		}
 		hasFailedBack = hasFailedBack || credential.MayBeCopied(name) && bucket.Backup.HasFailedBack

@@ -36,19 +36,15 @@ type imageParts struct {
 	changedAt map[tile.RoutingKey]tileindex.ChangeSpans
 }
 
-// addChanges takes batch.changedImages. A follower gives the images of a backup the states of their sources.
+// addChanges takes batch.changedImages.
 func (p *imageParts) addChanges(changedAt map[tile.RoutingKey]tileindex.ChangeSpans) {
-	clusterMap := p.term.Maps.GetMap()
-	if len(changedAt) == 0 || !clusterMap.HasLevel(clustermap.Level4) {
+	if len(changedAt) == 0 || !p.term.Maps.GetMap().HasLevel(clustermap.Level4) {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, image := range slices.Sorted(maps.Keys(changedAt)) {
-		bucket, _ := image.Split()
-		backup := clusterMap.Buckets[bucket].Backup
-		isFollowed := backup.Version != 0 && (backup.FailedOverAt.IsZero() || changedAt[image].GetLast() < backup.FailedOverAt.UnixMilli())
-		if !isFollowed && len(p.changedAt) < maxPendingImageCount {
+		if len(p.changedAt) < maxPendingImageCount {
 			for _, span := range changedAt[image] {
 				p.changedAt[image] = p.changedAt[image].Add(span)
 			}

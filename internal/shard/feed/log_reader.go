@@ -68,8 +68,8 @@ func (l *LogServer) getIdentity(clusterMap *clustermap.Map, bucket string) (iden
 func (l *LogServer) findStart(request *protocol.ReadChangesRequest) (start protocol.FeedPosition, refusal string, err error) {
 	from := request.From
 	identity, err := l.getIdentity(l.term.Maps.GetMap(), request.Filter.Bucket)
-	if err != nil || from != nil {
-		var current *clustermap.Map
+	var current *clustermap.Map
+	if err != nil || from != nil || request.Age > 0 {
 		if current, err = l.term.RefreshMap(); err == nil {
 			identity, err = l.getIdentity(current, request.Filter.Bucket)
 		}
@@ -78,10 +78,11 @@ func (l *LogServer) findStart(request *protocol.ReadChangesRequest) (start proto
 	case err != nil:
 		return start, "", err
 	case from == nil:
-		if err = l.open(); err == nil {
-			start.Offset, err = l.findOffset(request.Age)
+		if err = l.open(); err == nil && request.Age > 0 {
+			start, err = l.findPastPosition(current, request, identity)
+			return start, "", err
 		}
-		return protocol.FeedPosition{Identity: identity, Offset: start.Offset}, "", err
+		return protocol.FeedPosition{Identity: identity, Offset: l.log.GetExtent().End}, "", err
 	case from.Identity.Cluster != identity.Cluster:
 		refusal = "the cursor is of another cluster"
 	case from.Identity.Recoveries != identity.Recoveries:
@@ -92,22 +93,28 @@ func (l *LogServer) findStart(request *protocol.ReadChangesRequest) (start proto
 	return *from, refusal, nil
 }
 
-// findOffset returns an offset before the records of at most age, and after the older ones.
-func (l *LogServer) findOffset(age time.Duration) (uint64, error) {
-	extent := l.log.GetExtent()
-	if age <= 0 {
-		return extent.End, nil
-	}
+// findPastPosition returns a position before the records of at most request.Age, and after the older ones. If a cursor
+// from then would be refused by now, so is this one.
+func (l *LogServer) findPastPosition(current *clustermap.Map, request *protocol.ReadChangesRequest, identity protocol.FeedIdentity) (protocol.FeedPosition, error) {
 	now, err := l.term.ReadClusterTime()
+	extent, cutoff := l.log.GetExtent(), now.Timestamp.Add(-request.Age)
+	switch {
+	case current.Buckets[request.Filter.Bucket].CreatedAt.After(cutoff):
+		identity.BucketCreatedAt = 0
+	case slices.ContainsFunc(append(slices.Clip(current.Shards), current.Control), func(group clustermap.Shard) bool { return group.Recovery.ReportedAt.After(cutoff) }):
+		identity.Recoveries = -1
+	case request.Age > l.limits.Age:
+		return protocol.FeedPosition{Identity: identity}, err
+	}
 	distance := sort.Search(int(extent.End-extent.Start), func(distance int) bool {
 		isRecent := true
 		err = errors.Join(err, l.log.VisitRecords(extent.Start+uint64(distance), extent.End, func(record changelog.Record) bool {
-			isRecent = record.AppendedAt >= now.Timestamp.Add(-age).UnixMilli()
+			isRecent = record.AppendedAt >= cutoff.UnixMilli()
 			return false
 		}))
 		return isRecent
 	})
-	return extent.Start + uint64(distance), err
+	return protocol.FeedPosition{Identity: identity, Offset: extent.Start + uint64(distance)}, err
 }
 
 // Read serves rpc.MethodReadChanges.
@@ -119,7 +126,9 @@ func (l *LogServer) Read(request *protocol.ReadChangesRequest) (response protoco
 	}
 	page := pageReader{LogServer: l, request: request, response: &response, start: response.Next.Offset}
 	if request.IsPositionOnly {
-		page.checkOffset(response.Next.Offset)
+		if request.From != nil {
+			page.checkOffset(response.Next.Offset)
+		}
 	} else if err = page.waitForChanges(deadline); err == nil && request.IsSynced && page.isAtEnd() {
 		err = page.readSynced()
 	}

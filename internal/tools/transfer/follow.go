@@ -73,8 +73,10 @@ type follower struct {
 	progress clustermap.FollowerProgress
 	// roundCursor is the one after the changes of the last round that has begun.
 	roundCursor string
-	later       laterChanges
-	pending     pendingSet
+	// destinationCursor is that of readEndedImages.
+	destinationCursor string
+	later             laterChanges
+	pending           pendingSet
 	// backlogs is keyed by the index of a partition with a failed put.
 	backlogs map[int]*backlog
 	// deletedAtLastCount is the day's deletes when the partition's tiles were last counted.
@@ -255,14 +257,15 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 	}
 	f.configurationError = f.copyConfiguration(ctx, page.CompleteUntil)
 	readUntil := f.progress.ReadUntil
-	foundCount, err := f.runRound(ctx, roundPlan{changes: page.Changes, retriedKeys: f.pending.listDueKeys(time.Now()), isListing: isListing})
+	endedImages, destinationCursor := f.readEndedImages(ctx)
+	foundCount, err := f.runRound(ctx, roundPlan{changes: slices.Concat(page.Changes, endedImages), retriedKeys: f.pending.listDueKeys(time.Now()), isListing: isListing})
 	if err != nil {
 		return false, err
 	}
 	if err := f.removeFinished(ctx, page.Changes); err != nil {
 		return false, err
 	}
-	f.isCopying = false
+	f.isCopying, f.destinationCursor = false, destinationCursor
 	for _, change := range page.Changes {
 		if change.IsPurge {
 			f.requestDeleteScan(change.Slide, false)

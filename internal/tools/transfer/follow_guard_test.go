@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/status"
@@ -377,4 +378,20 @@ func testPurgedMassDeleteSendsNothing(p *sitePair) {
 	if count := len(p.listVersions(p.backup, "old/")); count != slideCount {
 		p.t.Fatalf("the backup has kept %d of %d tiles, expected all", count, slideCount)
 	}
+}
+
+// The source loses its tiles after the reset, and before the follower's next start.
+func testResetConfirmsNoLaterLoss(p *sitePair) {
+	p.putTiles(p.main, "first", "a/1", "a/2")
+	p.copyOnce(nil)
+	expected := p.listVersions(p.main, "a/")
+	p.resetBackup()
+	time.Sleep(2 * clock.Tolerance)
+	p.replaceSource()
+	p.putTiles(p.main, "new", "b/1")
+	p.startFollower(nil)
+	p.requireSuspension("the source refused the cursor")
+	p.requireVersions("a/", expected)
+	p.resetBackup()
+	p.requireMirror()
 }

@@ -280,6 +280,12 @@ func testSecondFailoverKeepsARevocation(p *sitePair) {
 	p.backup.administer(p.t, control.AdminRequest{Action: control.RevokeCredential, AccessKey: accessKey})
 	storeStandby(buckets[0])
 	requireEnabled(buckets[0], true)
+	// Once a follower runs again, as at a main site during its failback, a revocation is none of that step.
+	p.backup.administer(p.t, control.AdminRequest{Action: control.ResetBackup, Bucket: buckets[0]})
+	storeStandby(buckets[0])
+	p.backup.administer(p.t, control.AdminRequest{Action: control.RevokeCredential, AccessKey: accessKey})
+	storeStandby(buckets[0])
+	requireEnabled(buckets[0], false)
 }
 
 func testDeleteWaitsForItsRelease(p *sitePair) {
@@ -383,4 +389,27 @@ func testLateClaimOfFormerProcess(p *sitePair) {
 	if stored, err := p.backup.store.UpdateFollower(p.t.Context(), late); err != nil || stored.Owner == late.Follower.Owner {
 		p.t.Fatalf("a claim from before the present owner's returned %+v and %v, expected no change", stored, err)
 	}
+}
+
+// The descriptor's partition runs alone, so nothing but the destination itself can end the completion.
+func testPartEndsTheCompletionOfItsImageInTheBackup(p *sitePair) {
+	slide, descriptor := findSharedSlide("d%d/S_files/", "d%d/S.dzi")
+	p.putTiles(p.main, "first", slide+"0/0", descriptor)
+	p.putTiles(p.main, "", slide+"_SUCCESS")
+	stop := p.startPartitions(2)
+	p.waitUntilCurrent()
+	stop()
+	// The owner completes the image again before the delete arrives, and later has no change of the source to copy.
+	time.Sleep(time.Second)
+	p.deleteTiles(descriptor)
+	p.putTiles(p.main, "", slide+"_SUCCESS")
+	owner, markedAt := p.startOneOfTwo(0), time.Now()
+	p.waitForBackup("the owner has copied the marker", func(backup status.Backup) bool { return backup.Partitions[0].CompleteUntil.After(markedAt) })
+	requireNoError(p.t, owner.stop())
+	time.Sleep(time.Second)
+	p.startOneOfTwo(1)
+	p.waitForBackup("the completion ends", func(status.Backup) bool { return p.listEvents()[slide] == client.EventChanged })
+	p.startOneOfTwo(0)
+	p.waitUntilCurrent()
+	p.requireComplete(slide)
 }

@@ -306,6 +306,8 @@ func (r *followTrial) waitUntilMirrored() {
 	} else if backup.Suspension != "" {
 		r.confirmDeletes()
 	}
+	// The owner of an image completes it again in the round after another partition's change of a part.
+	r.waitUntilCurrent()
 	states := r.readStates(r.backup)
 	for slide, expected := range r.readStates(r.main) {
 		if states[slide].IsComplete != expected.IsComplete {

@@ -69,7 +69,7 @@ func (f *follower) claimRecord(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if previous == nil && hasTiles && f.Deletes {
+	if previous == nil && hasTiles {
 		if presentCursor, err = f.findResetCursor(ctx, record.FollowerName, presentCursor); err != nil {
 			return err
 		}
@@ -88,6 +88,9 @@ func (f *follower) claimRecord(ctx context.Context) error {
 		f.fenceFormerOwner(ctx, &stored.Progress)
 	}
 	if err := f.loadProgress(stored.Progress, presentCursor, previous == nil, hasTiles); err != nil {
+		return err
+	}
+	if f.destinationCursor, err = f.findDestinationCursor(ctx, previous); err != nil {
 		return err
 	}
 	f.record = record

@@ -29,13 +29,8 @@ type tileContent struct {
 	etag string
 }
 
-// newTileContent ignores the ETag of a large object, which depends on the part size of its copy.
-func newTileContent(size int, etag string) tileContent {
-	if size > tile.MaxSize {
-		etag = ""
-	}
-	return tileContent{size, etag}
-}
+// The ETag of a multipart object says nothing about that of its copy. These stand for such a put, and for any put.
+const multipartETag, anyETag = "multipart", "any"
 
 // namedContent is a tileContent with the last element of its key.
 type namedContent struct {
@@ -52,8 +47,12 @@ type uncopiedPuts struct {
 // reserveOldName reports whether the delete of stored must wait. Of tiles that equal a put only in their content, like
 // blank ones, it selects one for each put, so that the deletes of the others can free the space for it.
 func (p *uncopiedPuts) reserveOldName(key string, stored *client.Info) bool {
-	for _, etag := range []string{formatETag(stored.MD5, stored.GetPartCount()), formatETag(tile.LostMD5, 0)} {
-		if content := newTileContent(stored.Size, etag); p.counts[content] > 0 || p.names[namedContent{content, path.Base(key)}] {
+	etags := []string{formatETag(stored.MD5, 0), multipartETag, formatETag(tile.LostMD5, 0)}
+	if stored.GetPartCount() > 0 {
+		etags = []string{anyETag}
+	}
+	for _, etag := range etags {
+		if content := (tileContent{stored.Size, etag}); p.counts[content] > 0 || p.names[namedContent{content, path.Base(key)}] {
 			p.counts[content]--
 			return true
 		}
@@ -148,9 +147,14 @@ func (r *round) addUncopiedPuts(ctx context.Context, uncopied *uncopiedPuts) err
 			return err
 		}
 		ranges, err := r.findUncopiedRanges(ctx, pending.ranges, func(listed s3client.Entry) {
-			content := newTileContent(listed.Size, listed.ETag)
-			counts[content]++
-			uncopied.counts[content], uncopied.names[namedContent{content, path.Base(listed.Key)}] = max(uncopied.counts[content], counts[content]), true
+			etag := listed.ETag
+			if partCount, _ := parseETag(etag); partCount > 0 {
+				etag = multipartETag
+			}
+			for _, content := range []tileContent{{listed.Size, etag}, {listed.Size, anyETag}} {
+				counts[content]++
+				uncopied.counts[content], uncopied.names[namedContent{content, path.Base(listed.Key)}] = max(uncopied.counts[content], counts[content]), true
+			}
 		})
 		if err != nil {
 			return err

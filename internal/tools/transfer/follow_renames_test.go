@@ -25,6 +25,16 @@ func (p *sitePair) renameTile(oldName, newName string) {
 	p.deleteTiles(oldName)
 }
 
+func (p *sitePair) putInOnePart(key, content string) {
+	ctx, store := p.t.Context(), p.main.store
+	uploadID, err := store.CreateUpload(ctx, p.bucket, key, client.Attributes{})
+	requireNoError(p.t, err)
+	part, err := store.UploadPart(ctx, p.bucket, uploadID, 1, client.Object{Key: key, Content: strings.NewReader(content)})
+	requireNoError(p.t, err)
+	_, err = store.CompleteUpload(ctx, p.bucket, key, uploadID, []client.Part{part}, client.Attributes{}, client.Condition{})
+	requireNoError(p.t, err)
+}
+
 // startPartitions returns the function that stops them.
 func (p *sitePair) startPartitions(count int) (stop func()) {
 	var followers []runningFollower
@@ -47,7 +57,9 @@ func testRenameWhoseCopyFails(p *sitePair) {
 			requireNoError(p.t, p.backup.store.SetBucketSettings(p.t.Context(), p.bucket, client.BucketSettings{QuotaTileCount: &count}))
 		}
 		oldName, newName, kept, deleted := first[0], second[0], first[1], first[2:4]
-		p.putTiles(p.main, "renamed", oldName)
+		if p.putTiles(p.main, "renamed", oldName); partitionCount == 2 {
+			p.putInOnePart(oldName, "renamed")
+		}
 		p.putTiles(p.main, "other", first[1:4]...)
 		stop := p.startPartitions(partitionCount)
 		p.waitUntilCurrent()
@@ -74,7 +86,7 @@ func testRenameWhoseCopyFails(p *sitePair) {
 
 func TestBlankTilesAreDeletedBesideFailedPuts(t *testing.T) {
 	stored := &client.Info{Size: 100}
-	content := newTileContent(stored.Size, formatETag(stored.MD5, 0))
+	content := tileContent{stored.Size, formatETag(stored.MD5, 0)}
 	uncopied := uncopiedPuts{counts: map[tileContent]int{content: 2}, names: map[namedContent]bool{{content, "b"}: true}}
 	kept := slices.DeleteFunc([]string{"s/a", "s/b", "s/c", "t/b"}, func(key string) bool { return !uncopied.reserveOldName(key, stored) })
 	if expected := []string{"s/a", "s/b", "t/b"}; !slices.Equal(kept, expected) {

@@ -52,7 +52,8 @@ var followTests = map[string]func(*sitePair){
 	"release": testDeleteWaitsForItsRelease, "suspended": testSuspensionCopiesRevocations,
 	"partition-rename": testRenameIntoAPartitionThatIsBehind, "partition-swap": testPartitionsRenameIntoEachOther,
 	"partition-twice": testSecondRenameIntoAPartitionThatHasPassedTheFirst, "partition-rate": testPartitionsShareTheWaitOfTheirDeletes,
-	"rename-fails": testRenameWhoseCopyFails, "rename-twice": testSecondRenameBeforeTheCopy, "whole-scan": testPurgedMassDeleteSendsNothing, "after-reset": testDeletesAfterAResetAreCounted,
+	"rename-fails": testRenameWhoseCopyFails, "rename-twice": testSecondRenameBeforeTheCopy, "whole-scan": testPurgedMassDeleteSendsNothing, "reset-loss": testResetConfirmsNoLaterLoss, "image-part": testPartEndsTheCompletionOfItsImageInTheBackup,
+	"after-reset": testDeletesAfterAResetAreCounted,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {

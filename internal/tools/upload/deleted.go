@@ -37,6 +37,10 @@ func (u *uploader) findUploadedFiles(ctx context.Context, found *slide) []*file 
 	// A new scan writes every pixel file, and only its blank tiles have the former content.
 	pixelBytes, equalBytes := sumPixelBytes(tiles), sumPixelBytes(uploaded)
 	if pixelBytes > 2*equalBytes && !found.mayHoldOtherSlides() && !slices.ContainsFunc(selectFiles(uploaded, isUnchanged), mayHavePixels) {
+		// After an interruption, the files that equal those of the old scan would otherwise count as deleted.
+		if len(entries) > 0 {
+			found.setError(u.history.removeEntries(found))
+		}
 		return nil
 	}
 	return uploaded

@@ -268,3 +268,14 @@ func TestTruncationIsRecognizedUnderEachExtension(t *testing.T) {
 		requireCompletions(t, Config{Directory: createDirectory(t, map[string]string{"case/" + name: content[:len(content)-1]})}, "")
 	}
 }
+
+// Every width divides evenly, so only the other region of half a pixel shows how the writer rounds.
+func TestIIIFNeedsAllThinRegionsIfItHasOne(t *testing.T) {
+	files := map[string]string{"S/info.json": `{"protocol": "http://iiif.io/api/image", "width": 8, "height": 5, "tiles": [{"width": 2, "scaleFactors": [2]}]}`}
+	for index, region := range []string{"0,0,4,4", "4,0,4,4", "4,4,4,1", "0,4,4,1"} {
+		files["S/"+region+"/2,/0/default.jpg"] = wholeJPEG
+		if names, err := listCompletions(Config{Directory: createDirectory(t, files)}); (len(names) > 0) != (index%2 == 1) {
+			t.Errorf("with %d regions, the upload completes %q with the error %v", index+1, names, err)
+		}
+	}
+}

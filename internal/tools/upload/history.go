@@ -165,6 +165,21 @@ func (h *history) recordFiles(files []*file, now time.Time, isStored func(*file)
 	return err
 }
 
+// removeEntries removes those that findEntries returns.
+func (h *history) removeEntries(found *slide) (err error) {
+	if err = os.Remove(h.getPath(found.name)); errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	for path, members := range h.groupByRecord(found.listTiles()) {
+		err = errors.Join(err, h.updateRecord(path, func(record historyRecord) {
+			for _, member := range members {
+				delete(record, member.newHistoryEntry().KeyAndSize)
+			}
+		}))
+	}
+	return err
+}
+
 // removeExpiredEntries follows recordFiles for all present files. A failure only delays the removal.
 func (h *history) removeExpiredEntries(now time.Time) {
 	cutoff := now.Add(-historyExpiry)

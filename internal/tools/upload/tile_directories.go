@@ -83,7 +83,7 @@ func (i *inspection) checkIIIF() error {
 	} else if len(image.Tiles) == 0 {
 		i.addUndescribed("its descriptor %q has no tiles", key)
 	}
-	isCounted := map[string]bool{}
+	isCounted, absentTinyRegion := map[string]bool{}, ""
 	for _, grid := range image.Tiles {
 		for _, factor := range grid.ScaleFactors {
 			width, height := grid.Width*factor, cmp.Or(grid.Height, grid.Width)*factor
@@ -100,9 +100,13 @@ func (i *inspection) checkIIIF() error {
 					}
 					// Scale factors can share an image, and a writer that rounds down has no region of less than a pixel.
 					isTiny := left > 0 && regionWidth < factor || top > 0 && regionHeight < factor || factor > max(image.Width, image.Height)
-					if isCounted[name] || isTiny && !roundsUp {
+					if isCounted[name] {
+						continue
+					} else if isTiny && !hasSize[name] && !roundsUp {
+						absentTinyRegion = region
 						continue
 					}
+					roundsUp = roundsUp || isTiny
 					isCounted[name] = hasSize[name]
 					if imageCounts[region]--; imageCounts[region] < 0 {
 						i.addAbsent("its descriptor implies the region %q at the scale factor %d, which is missing", region, factor)
@@ -110,6 +114,9 @@ func (i *inspection) checkIIIF() error {
 				}
 			}
 		}
+	}
+	if roundsUp && absentTinyRegion != "" {
+		i.addAbsent("it has other regions of less than a pixel, but %q is missing", absentTinyRegion)
 	}
 	return nil
 }

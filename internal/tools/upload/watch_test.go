@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -102,6 +103,32 @@ func TestWatchTellsATouchFromANewScanOfEqualSize(t *testing.T) {
 	writeFiles(t, config.Directory, files)
 	gateway.runUpload(t, config, `completed "case/"`)
 	gateway.requireKeys(t, "case/1.bin case/2.bin case/_SUCCESS shared/b.ndpi")
+}
+
+// The first upload of the new scan sends its tiles, and fails at its descriptor, which equals the old one.
+func TestWatchFinishesAnInterruptedNewScan(t *testing.T) {
+	t.Parallel()
+	gateway, files := startFakeGateway(t), newDeepZoomFiles()
+	config := Config{Directory: createDirectory(t, files), Watches: true, HistoryDirectory: t.TempDir()}
+	gateway.runUpload(t, config, `completed "S_files/"`)
+	gateway.deletePrefix("")
+	for key := range files {
+		files[key] = strings.Replace(files[key], "\xff\xd9", "\x00\xff\xd9", 1)
+	}
+	writeFiles(t, config.Directory, files)
+	var isResumed atomic.Bool
+	gateway.intercept = func(writer http.ResponseWriter, request *http.Request) bool {
+		body, _ := io.ReadAll(request.Body)
+		if request.Body = io.NopCloser(bytes.NewReader(body)); isResumed.Load() || !bytes.Contains(body, []byte("<Image")) {
+			return false
+		}
+		writer.WriteHeader(http.StatusBadRequest)
+		return true
+	}
+	gateway.runUpload(t, config, "will be repeated")
+	isResumed.Store(true)
+	gateway.runUpload(t, config, `ed "S_files/"`) // It is either skipped or completed.
+	gateway.requireKeys(t, "S.dzi S_files/0/0_0.jpeg S_files/1/0_0.jpeg S_files/1/1_0.jpeg S_files/_SUCCESS")
 }
 
 // A pyramid makes each file beside it a slide of its own.

@@ -29,6 +29,7 @@ Only the tester's script covers that.
 
 - **Fix:** a delete waits while an uncopied put has its size and ETag. A partition saves `has_failed_put` together with `read_until`. The deleting partition then lists that one's changes since its stored cursor,
   incrementally, and keeps only the ranges that are still uncopied. Its own failures take the same path.
+- **Multipart objects** match by size alone. The first version did that only above 4 MiB, and a tester (a model) lost both names of a small one.
 - **Blank tiles:** equal content with an equal base name always waits. Of the other equal tiles, one waits for each uncopied put, so `TestFollow/quota`, in which all tiles are equal, still frees its space.
 - **Rejected, not built:** holding all deletes behind any failed put, since one unreadable tile would stop them for good, and a full backup would never continue. A filter of the failed contents in the record saturates after about 100,000 puts.
 - **Cost:** a backup at its quota whose only deletes are old names stops until it gets space: it can store the new name only after the delete, and keeping the tile comes first.

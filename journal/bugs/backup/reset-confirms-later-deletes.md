@@ -16,3 +16,9 @@ The issue's property is that unconfirmed deletes never exceed the limit, which `
 `purged_mass_delete_empties_backup.py` still lost 91,000 of 125,000 tiles before the suspension, because a scan deletes group by group.
 A scan that no reset has confirmed now first counts the tiles of the slides that the source lacks as a whole, from the states of both sites (`TestFollow/whole-scan`).
 That costs one more listing of the slides, and two requests for each 1,000. Purged parts of slides, and of flat directories, are still counted as they are deleted.
+
+## A reset confirmed a later loss
+
+A tester (a model) replaced or recovered the source between the reset and the follower's start, and the follower deleted the only copy. The past cursor had the source's present identity.
+It now has one that the source refuses, if the bucket's creation or a forced recovery follows that time, or if the feed is not kept that long (`TestFollow/reset-loss`).
+So a first follower into a destination with tiles starts suspended if that bucket's last reset is over 7 days old, and needs another one.

@@ -5,3 +5,8 @@
 - **Fix:** The bucket's record says that it has failed back (level 4). A revocation then gets no hash, unless a bucket of the credential is in a failover. It still removes the stored copies, so only a source that still has the key can bring it back.
 - **Rejected:** A reset that disables the credentials by itself would lock out a site that only wanted to clear the state.
 - **Test:** the end of `TestFollow/revoked`, which now has a cluster of its own.
+
+## The first fix enabled a revoked key
+
+A tester (a model) ran a second failback. The main site's reset had set the flag too, so a key that was revoked there came back with its failover.
+The exemption now ends when a follower claims a bucket of the credential. A later revocation is permanent again: it is the same request as that of a leaked key, and enabling that one is the worse error.

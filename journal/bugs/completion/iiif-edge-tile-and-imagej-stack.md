@@ -10,3 +10,5 @@ The two of them that I looked at are the image of 1x1 pixels of a pyramid whose 
 A cut that removes only bytes to which nothing refers leaves a whole file.
 
 **Tests.** `TestImageJStackNeedsAllItsImages`, and three new slides in `newDescribedSlides`, which `TestNoTruncatedFileIsCompleted` and `TestNoInterruptedCopyIsCompleted` cut.
+
+**Later,** a tester (a model) removed a thin tile of a pyramid whose widths all divide evenly. Any other region of less than a pixel now shows the rounding too (`TestIIIFNeedsAllThinRegionsIfItHasOne`).

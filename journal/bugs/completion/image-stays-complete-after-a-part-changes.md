@@ -4,7 +4,7 @@
 - **Cause:** `S.dzi` and `S.zarr/s1/` are other localities than the marker, usually in other shards, so the slide's record never saw their changes.
 - **Fix:** The leader of such a key finds its change in the outbox, and asks the marker's shard to end an earlier completion (level 4). The outbox has every kind of change, also expiries and prefix deletes, and a new leader reads it again.
   The request is idempotent, since it compares the two dates. A synced read of the feed waits for it. A restore of such a key repeats the image's marker. Python follows the metadata into `labels/`, plates and the first series too.
-- **Left out on purpose:** `labels/`, which analysis jobs add to a complete image, and which would make each such job undo its own trigger. The markers of inner directories, which tools write in their own order. A backup, whose follower copies the states.
+- **Left out on purpose:** `labels/`, which analysis jobs add to a complete image, and which would make each such job undo its own trigger. The markers of inner directories, which tools write in their own order.
 - **Options that were dropped, before any was built:**
   - A revocation before each write of such a key. ome-zarr-py has all chunks in named levels, so each batch would wait for a second shard.
   - Parts like those of a slide that spans shards. The record would need the list of its directories, with their names in splits, checkpoints and purges.
@@ -21,3 +21,9 @@ A marker that is acknowledged only after the margin would close the first gap. T
 Before each write of a `.dzi`, its leader read the image's state. A completion that it saw there certainly preceded the write, and was ended without the margin. That passed a test of a put right after the marker.
 But one batch with a descriptor, tiles and their marker then left its slide incomplete, whenever the descriptor's shard came second. That is plain use, and to that shard it looks the same as the next call.
 The change was removed. `TestBatchWithADescriptorAndAMarkerCompletesItsImage` failed with it, and stays.
+
+## What failed: leaving backups out
+
+The first version ended no completion in a bucket with a follower. A tester (a model) showed two wrong answers: in another directory of that bucket, and after a follower was killed between a level's chunk and the marker.
+The rule now holds in every bucket. A part can reach the backup after its marker, so each round also reads the backup's own feed, and compares the state of each image whose completion has ended there (`TestFollow/image-part`).
+That costs one synced read of that feed in each round. With partitions, such an image can be `changed` in the backup for one more round, so the random test now waits for a second round before it compares the states.

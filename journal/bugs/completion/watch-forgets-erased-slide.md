@@ -13,3 +13,6 @@ A new scan needs over half of its pixel bytes in changed files, since its blank 
 
 **Tests.** `TestWatchTellsATouchFromANewScanOfEqualSize`, `TestWatchRemembersADeletedFileWhoseNeighborsChange` and `TestHistoryForgetsOnlyFilesThatHaveLeft`.
 The case "all tiles" of `TestWatchUploadsADeletedSlideOnlyAfterAllPixelsAreReplaced` had asserted the bug. It now changes the contents, and "all times" only touches.
+
+**A regression of this fix.** A tester (a model) interrupted the upload of a new scan. Its unsent blank tiles still had the old scan's entries, and counted as deleted.
+A new scan now removes those entries before it sends anything (`TestWatchFinishesAnInterruptedNewScan`).
