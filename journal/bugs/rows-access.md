@@ -16,7 +16,7 @@ The ten cases that these rows name pass at 132b9d1c. "Test only" means that the 
 | The balancer's name, `30d` and `010` | Fixed; both cases pass | [Fix](access/flag-values-and-shared-names.md) |
 | `status --json` lacks `fill_percent`. | Fixed; test only | [Fix](space/status-page-omits-retained-tiles.md) |
 | A node hold fires `StripesealRepairStalled`. | Fixed; test only | [Fix](cluster/node-hold-fires-repair-stalled.md) |
-| O31: `live_bytes` exceeds the listing for minutes after faults. | Not tried | docs/limits.md attributes it to open uploads, which `upload_bytes` shows. |
+| O31: `live_bytes` exceeds the listing for minutes after faults. | Explained, and unchanged | The pieces of a killed writer's put stay for 5 minutes, until a sweep. `TestBytesOfAnInterruptedPutAreUploadBytesUntilTheyAreFreed` shows that `live_bytes` minus `upload_bytes` is the listing throughout. |
 | `unreadable` fails with "outside the shard's range". | Fixed; test only | [Fix](recovery/unreadable-fails-during-a-split.md) |
 | O33: purges fail, and `recover` must be repeated. `SetLegalHolds` times out. | Not reproduced | [Attempts](recovery/unreadable-fails-during-a-split.md#seen-once-and-not-reproduced) |
 | The contradictions X9, X39, X42 and X45 | One is fixed; for three, the weaker sentence is needed | [Decision](../decisions/contradictory-promises.md) |

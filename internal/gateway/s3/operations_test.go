@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,13 +22,13 @@ import (
 type meteringStore struct {
 	*fakeStore
 	t      *testing.T
-	server *Server
+	server atomic.Pointer[Server]
 }
 
 func (*meteringStore) FlushActs(time.Duration) {}
 
 func (s *meteringStore) checkReservation(name string) error {
-	if s.server.workMemory.getUsedSize()+s.server.memory.getUsedSize() <= unreservedSize {
+	if server := s.server.Load(); server.workMemory.getUsedSize()+server.memory.getUsedSize() <= unreservedSize {
 		s.t.Errorf("the handler calls %s without a reservation of memory", name)
 	}
 	return client.ErrRefused
@@ -116,7 +117,7 @@ func TestOperationsAreAuditedAndMetered(t *testing.T) {
 			store.setCredential("foreign", &clustermap.Credential{SecretKey: secretKey, Verbs: []clustermap.Verb{clustermap.VerbRead}, Bucket: "other"})
 			recorder.Attach(store)
 			gateway := startGateway(t, Config{Client: store, Maps: store, Audit: recorder})
-			store.server = gateway.server
+			store.server.Store(gateway.server)
 			sendRequest := func(accessKey string) string {
 				socket := gateway.dial()
 				writeText(t, socket, gateway.formatHead(accessKey, selected.method, target, fmt.Sprint("content-length: ", len(body)))+body)

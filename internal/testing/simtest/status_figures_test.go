@@ -55,3 +55,33 @@ func TestBytesOfOpenUploadsAreReportedSeparately(t *testing.T) {
 		requireUploadBytes(0)
 	})
 }
+
+func TestBytesOfAnInterruptedPutAreUploadBytesUntilTheyAreFreed(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{ShardCount: 4}, func(r *trial) {
+		r.putSlide("slide", 20)
+		getStatus := func() *status.Status {
+			return r.WaitForStatus("upload_bytes", time.Minute, func(current *status.Status) bool { return current.UploadBytes != nil })
+		}
+		listedBytes, writer := getStatus().LiveBytes, r.World.NewProcess()
+		connected := r.Dial(writer, "writer:1")
+		writer.Go(func() {
+			_, _ = connected.PutObject(background, simcluster.Bucket, newObject("large", make([]byte, 32<<20))) // Its process is killed.
+		})
+		for getStatus().LiveBytes == listedBytes {
+			r.Sleep(time.Millisecond)
+		}
+		writer.Kill()
+		r.Machines[1].Kill()
+		r.Sleep(5 * time.Second)
+		r.Machines[1].Start()
+		for startedAt := r.Main.Now(); ; r.Sleep(10 * time.Second) {
+			current := getStatus()
+			if current.LiveBytes-*current.UploadBytes != listedBytes || r.Main.Now()-startedAt > time.Hour {
+				r.Fatalf("upload_bytes is %d of %d live bytes, expected all but the listing's %d, for under an hour", *current.UploadBytes, current.LiveBytes, listedBytes)
+			} else if *current.UploadBytes == 0 {
+				return
+			}
+		}
+	})
+}
