@@ -39,6 +39,20 @@ These alternated with 35b706de on 50 machines, all with one generator. Each grou
 | 5b924a30 | 0 | 150; 318 | 1.9 | 650; 3,830 |
 | 35b706de | 2.9% | 2,130; 4,428 | 8.5 | 1,460; 6,140 |
 
+For question 6, c1e94e38 alternated with c9ba4a74 on one set of 50 machines, for 60 core-hours. Each had its own generator, and a phase of 70 s with the loss after 35 s. The worst host withheld 0.7 to 2.0 cores in a run.
+
+| Build, in the order of the runs | Lost | Put; viewport p99, ms | Longest stall, s | Most nodes demoted |
+|---|---|---|---|---|
+| c1e94e38 | 0.50%, all dropped | 466; 805 | 8.0 | 2 |
+| c9ba4a74 | 0.55%, of which 0.016% refused | 1,673; 4,448 | 12 | 0 |
+| c1e94e38 | 2.2%, all dropped | 1,109; 2,658 | 31 | 2 |
+| c9ba4a74 | 0.42%, all dropped | 165; 269 | 12 | 2 |
+| c1e94e38 | 0 | 113; 250 | 4.1 | 2 |
+| c9ba4a74 | 0 | 96; 148 | 0.9 | 1 |
+
+No answer was wrong, and demotions did not spread. **Both builds missed S2 in two runs of three on these hosts, and the worst run was the new build's, so a regression is not ruled out.**
+In that run the bulk reads made 65 seeks a second on each node after the loss, against 14 in the first, and one client's viewports took 6 s at the median. The gateways' p99.9 was at most 1.5 s, so those requests waited before a gateway read them. That was not traced.
+
 ## What each step showed
 
 - **The viewport's seconds are not the disks'.** On 270 machines at half the peak, a disk made 11 seeks a second of 500, and its queue took 1.4 ms. That run's viewport p99 was only 159 ms, so the 1.9 s of 600 machines did not repeat there.
