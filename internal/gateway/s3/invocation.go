@@ -13,6 +13,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
 )
@@ -36,6 +37,10 @@ func (r *request) identifyWrite() error {
 	sdkID, attempt := r.Headers.Get("amz-sdk-invocation-id"), r.Headers.Get("amz-sdk-request")
 	isUploadStep := r.Query.Has(uploadsParameter) || r.Query.Has(uploadIDParameter) && r.Method != http.MethodPost
 	profile := findRetryProfile(r.Headers.Get("user-agent"), sdkID, attempt, isUploadStep)
+	// A leader of version 3.0 ignores a digest, but finds the ID.
+	if profile == &rcloneCommitProfile && !r.server.credentials.maps.GetMap().HasLevel(clustermap.Level4) {
+		profile = nil
+	}
 	current.isRetry = sdkID != "" && !hasAttemptField(attempt, "attempt=1")
 	if sdkID != "" && profile == nil {
 		current.invocationID = r.deriveInvocationID(sdkID, "")

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
 )
@@ -166,4 +167,16 @@ func TestDigestOfABucketChangeDependsOnItsUnsignedBody(t *testing.T) {
 	first := getHash(1)
 	checkEqual(t, "hash of an equal request", getHash(1), first)
 	checkEqual(t, "other rules have the same hash", getHash(2) == first, false)
+}
+
+func TestRcloneKeepsItsIDsUntilTheFinalization(t *testing.T) {
+	gateway, store := startResendingGateway(t)
+	for _, level := range []clustermap.Level{clustermap.Level3, clustermap.Level4} {
+		changed := *store.GetMap()
+		changed.Settings.Level = level
+		store.clusterMap.Store(&changed)
+		gateway.sendText(gateway.formatHead(adminKey, "PUT", "/tiles/k", "content-length: 0", "user-agent: rclone/v1", invocationHeader, "amz-sdk-request: attempt=1; max=10"))
+		checkEqual(t, "the write has an ID", store.invocationID.Load().(protocol.InvocationID).IsSet(), level == clustermap.Level3)
+		checkEqual(t, "the write has a digest", store.digest.Load().(protocol.RequestDigest).IsSet(), level == clustermap.Level4)
+	}
 }

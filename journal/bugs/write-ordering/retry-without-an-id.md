@@ -91,6 +91,10 @@ The tester of these fixes, a model, found two more with the real clients:
 | After an outage of 150 s, rclone's retry of a delete removed a later put. | rclone repeats a failed SDK call under a new ID. All its calls but the steps of an upload now have a digest, with one refusal for that repetition and two for its passes. A second call in doubt therefore fails once. | `TestRcloneHasADigestUnlessItsWriteIsAStepOfAnUpload`; the tester's script |
 | After a crash of an idle gateway, 6 of 12 repeated CLI commands failed: a regression of the sum above. After an orderly restart, s5cmd took 50 s. | Only calls that repeat each other add up, and not if the gateway has gone on after them. A leader remembers ended connections. The response file, now version 2, has their times. | `TestCrashOfAGatewayDoesNotAddUpEarlierCalls`, `TestSettledResponseStaysSettledAfter...` |
 
+That tester then found that the digest removed rclone's protection during an upgrade, since a leader of version 3.0 knows only IDs: 12 of 12 later puts were lost.
+Below level 4 these calls keep their IDs (`TestRcloneKeepsItsIDsUntilTheFinalization`). It also showed the cost of the fourth attempt: after a gateway's crash, an `rclone delete` of tiles that it had deleted before failed once.
+That stays, because with three the retry after a long outage would delete a later tile.
+
 ## What remains
 
 Each proof has two runs in which all nodes get the same bytes at the same times. In X the request is a retry, and must not be applied. In Y it is a new call.
