@@ -170,6 +170,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The known bugs of version 3: access, audit and the operator's view](bugs/rows-access.md)
 - [The second site: each known bug of 35b706de, and each demand of issue 47](bugs/rows-backup.md)
 - [Complete slides: each known bug of 35b706de, and each demand of issue 48](bugs/rows-completion.md)
+- [The known bugs at the limits, row by row](bugs/rows-limits.md)
 - [Restore, undelete and purge: each known bug of 35b706de](bugs/rows-restore.md)
 - [Wear, space and full disks: every row](bugs/rows-space.md)
 - [Writes and retries: the state of each known bug](bugs/rows-writes.md)

@@ -168,7 +168,7 @@ func (s *Service) GetSpans(shard clustermap.Shard) []kv.Span {
 // NewStateMachine implements replication.Application.
 func (s *Service) NewStateMachine(shard clustermap.Shard, replica replication.Replica) replication.StateMachine {
 	hosted := &shardReplica{service: s, id: shard.ID, raft: replica, machine: state.NewMachine(s.Scheduler, s.Store, shard)}
-	hosted.machine.BodyCache = &s.bodyCache
+	hosted.machine.Bodies.Cache = &s.bodyCache
 	hosted.machine.SegmentCacheCount = cmp.Or(s.SegmentCacheCount, state.DefaultSegmentCacheCount)
 	hosted.state = hosted.machine.GetView()
 	hosted.state.GetHistory().SetLimits(s.HistoryLimits)

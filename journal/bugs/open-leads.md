@@ -266,8 +266,8 @@ Nobody attacked what came later: checkpoints without the catalog (a stored form 
 
 **Weaker or unreviewed tests:**
 
-- `TestBurstsOfAllSSDsPileUpNoLeaderships` is exactly at its limit of 12. `TestBurstsOfATenthOfTheNodesCauseBoundedWork` went from 30 to 43 probes a second.
-- Seed 2 of `TestStallsDoNotMultiplyAttempts` exceeds its limits, and CI runs seed 1. `TestTwoUnreachableNodesAreInvisible/clients_only_5` once took 1.327 s against 1.3 s. The limits of `slow_cluster_test.go` depend on the schedule.
+- `TestBurstsOfATenthOfTheNodesCauseBoundedWork` went from 30 to 43 probes a second.
+- Seeds 7 and 15 of `TestStallsDoNotMultiplyAttempts` exceeded its limit of payloads, and CI runs seeds 1 and 2. `TestTwoUnreachableNodesAreInvisible/clients_only_5` once took 1.327 s against 1.3 s. The limits of `slow_cluster_test.go` depend on the schedule.
 - `startSeal` stages more. The test of a directory for each tile uses 600 bytes, not 400.
 - `TestSlowNodesAreReadIfAStripeHasTooManyToAvoid` has 400 nodes, since two demoted nodes of 22 are now read directly.
 - Shared connections and grouped responses do not run in the simulation, which has no TCP.
@@ -279,4 +279,4 @@ Nobody attacked what came later: checkpoints without the catalog (a stored form 
 - A gateway's timeout does not cancel the leader's chunk reads. A silent leader's connection is reset after 700 ms, and its payloads are sent again.
 - 13% of an ingest's requests are sent twice, after a stale fence. At the start of 600 nodes, 2,780 snapshots were installed.
 - All heartbeats reach one node, and each `status` commits all counters.
-- Not tried: growth past 48 nodes with faults while the control group moves, two really slow nodes among 10 to 24, and wrong clocks with paced rounds.
+- Not tried: growth past 48 nodes with faults while the control group moves, and wrong clocks with paced rounds.

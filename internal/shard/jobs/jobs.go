@@ -121,7 +121,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	j.compactor = &compactor{environment: e, checkpoints: j.Checkpointer}
 	j.sharedCompactor = &sharedCompactor{compactor: j.compactor}
 	e.requestBase, e.scheduleReclaim = j.Checkpointer.requestBase, j.scheduleReclaim
-	j.Splitter = &Splitter{environment: e, sealer: j.Sealer, load: loadTracker{limit: node.splitLoad, windowStart: term.Now()}}
+	j.Splitter = &Splitter{environment: e, sealer: j.Sealer, load: loadTracker{limit: node.splitLoad, windowStart: term.Now(), missedTileCount: term.State.GetMissedTileCount()}}
 	j.slides = &slideMaintainer{environment: e, unbalanced: map[tile.RoutingKey]struct{}{}}
 	e.Details, j.SlideIndexer = details.NewSource(term), newSlideIndexer(e, j.Checkpointer)
 	limits, err := state.ListRestoreLimits(term.State)

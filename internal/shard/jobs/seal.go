@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
@@ -31,6 +32,8 @@ const (
 // has staged threshold bytes, which is its sealWindow unless a journal is running out of space.
 type Sealer struct {
 	*environment
+	// postponedUntil lets the final copy of a split finish although staging has a backlog.
+	postponedUntil time.Duration
 	// threshold is 0 until the first map has arrived.
 	threshold int
 	// activeThreshold is sealWindow.getActiveSize. A plan of an idle shard must cover that window, or it would cut each slide into parts that share stripes.
@@ -92,10 +95,10 @@ func isSealDue(size, count, threshold, stripeCapacity int) bool {
 	return size >= threshold || count >= countLimit
 }
 
-// areSealsPostponed is true during a split, while staging has space. A child seals the staged tiles
+// areSealsPostponed is true during a split, while staging has space or until postponedUntil. A child seals the staged tiles
 // that it has copied, so the parent would write them needlessly. The caller holds the runner's lock.
 func (s *Sealer) areSealsPostponed() bool {
-	return s.runner.countRunning(jobSplit) > 0 && !s.hasBacklog()
+	return s.runner.countRunning(jobSplit) > 0 && (!s.hasBacklog() || s.term.Now() < s.postponedUntil)
 }
 
 // scheduleSeal starts planning stripes if enough is staged. The caller holds the runner's lock.

@@ -114,6 +114,7 @@ func (s *Splitter) WaitForCopy(keys []tile.RoutingKey) { s.pacer.waitForTokens(s
 func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	memberCount := clustermap.CountMembers(clusterMap.Nodes)
 	s.load.crowding = computeCrowding(len(clusterMap.Shards)+len(clusterMap.PendingShards), memberCount)
+	s.load.addDecodes(s.state.GetMissedTileCount())
 	hotKeys := s.load.findSplitKeys(s.term.Now(), s.state.GetRange(), memberCount)
 	tileWeight := getTileWeight(s.state.GetTotals())
 	weight := tileWeight + s.catalogSweeper.GetRecordCount()

@@ -83,7 +83,7 @@ func (s *splitCopy) run() error {
 	if err := s.visitChildren((*childCopy).copyRange); err != nil {
 		return err
 	}
-	if err := s.copyChanges(finalChangeCount * len(s.children)); err != nil {
+	if err := s.prepareFinalCopy(); err != nil {
 		return err
 	}
 	if err := s.checkControlGroup(); err != nil {
@@ -103,6 +103,20 @@ func (s *splitCopy) run() error {
 	handoff.Set()
 	s.term.Logger.Info("shard has split", "shard", s.term.ID, "child_count", len(s.children), "copy_time", copiedAt-startedAt, "handoff_time", s.term.Now()-copiedAt)
 	return s.splitter.finishSplit()
+}
+
+// prepareFinalCopy leaves few changed keys, and no seal that would relocate further ones. The pause of the seals is
+// limited, because the children may need the journal space that they free.
+func (s *splitCopy) prepareFinalCopy() error {
+	limit := finalChangeCount * len(s.children)
+	if err := s.copyChanges(limit); err != nil {
+		return err
+	}
+	s.runner.lock()
+	s.splitter.sealer.postponedUntil = s.term.Now() + 2*maxSealWait
+	s.runner.unlock()
+	s.waitForSeals()
+	return s.copyChanges(limit)
 }
 
 // checkControlGroup fails unless the control group has a quorum. Without one, no map could

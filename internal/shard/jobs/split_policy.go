@@ -17,6 +17,8 @@ const (
 	writeLoad = 5
 	// leaderWriteLoad is the part of that which a follower does not have.
 	leaderWriteLoad = 3
+	// decodedTilesPerLoad splits a shard at about two thirds of the blocks of its slide index that its apply can decode.
+	decodedTilesPerLoad = 48
 
 	// crowdedShardCount is the number of shards for each node from which the limits of a split rise.
 	crowdedShardCount = 64
@@ -53,6 +55,8 @@ type loadTracker struct {
 	writeCount atomic.Int64
 	// crowding, if above 1, multiplies limit. Only the caller of findSplitKeys uses it.
 	crowding float64
+	// missedTileCount is the last argument of addDecodes, and decodeLoad what that has added to load.
+	missedTileCount, decodeLoad int64
 
 	mutex       sync.Mutex
 	samples     []tile.RoutingKey
@@ -93,6 +97,14 @@ func (t *loadTracker) record(key tile.RoutingKey, load int64, random func() uint
 	}
 }
 
+// addDecodes takes the shard's total of tileindex.CachedBodies.MissedTileCount. Random keys of a flat directory whose
+// blocks exceed the cache saturate a shard at a small part of the limit's requests.
+func (t *loadTracker) addDecodes(missedTileCount int64) {
+	added := (missedTileCount - t.missedTileCount) / decodedTilesPerLoad
+	t.load.Add(added)
+	t.missedTileCount, t.decodeLoad = missedTileCount, t.decodeLoad+added
+}
+
 // findSplitKeys returns ascending keys that have divided a load above the limit in
 // consecutive windows, or nil. Load on one key, or on keys that keep moving, causes no split.
 //
@@ -106,7 +118,8 @@ func (t *loadTracker) findSplitKeys(now time.Duration, keys tile.Range, nodeCoun
 		return nil
 	}
 	samples, previous, load := t.samples, t.candidates, float64(t.load.Swap(0))
-	t.earlierLoad += int64(load)
+	decodeLoad := float64(t.decodeLoad)
+	t.earlierLoad, t.decodeLoad = t.earlierLoad+int64(load), 0
 	t.samples, t.sampleCount, t.flatWriteCount, t.windowStart, t.candidates = nil, 0, 0, now, nil
 	windowLimit := float64(t.limit) * max(t.crowding, 1) * elapsed.Seconds()
 	if load < windowLimit || len(samples) == 0 {
@@ -114,8 +127,9 @@ func (t *loadTracker) findSplitKeys(now time.Duration, keys tile.Range, nodeCoun
 	}
 	slices.Sort(samples)
 	if busiest := samples[len(samples)/2].GetLocality(); keys.Start > busiest || strings.HasPrefix(string(keys.End), string(busiest)) {
+		// Decodes do make the shard the bottleneck.
 		windowLimit *= resplitFactor
-		if load < windowLimit {
+		if load+(resplitFactor-1)*decodeLoad < windowLimit {
 			return nil
 		}
 	}

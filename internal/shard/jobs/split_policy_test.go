@@ -52,6 +52,24 @@ func TestSplitKeysFollowTheWrites(t *testing.T) {
 	}
 }
 
+func TestDecodedBlocksCountAsLoad(t *testing.T) {
+	const writesPerSecond, blockTileCount = 6000, 2048
+	for missPercent, isSplitExpected := range map[int64]bool{0: false, 10: false, 40: true} {
+		tracker, random := loadTracker{limit: defaultSplitLoad}, rand.New(rand.NewPCG(1, 2))
+		var splitKeys []tile.RoutingKey
+		for seconds := int64(1); seconds <= 20 && splitKeys == nil; seconds++ {
+			for range writesPerSecond {
+				tracker.record(tile.NewRoutingKey("slides", fmt.Sprintf("tiles/%016x", random.Uint64())), writeLoad, random.Uint64)
+			}
+			tracker.addDecodes(seconds * writesPerSecond * missPercent / 100 * blockTileCount)
+			splitKeys = tracker.findSplitKeys(time.Duration(seconds)*time.Second, tile.Range{Start: tile.NewRoutingKey("slides", "tiles/") + "0"}, 12)
+		}
+		if (splitKeys != nil) != isSplitExpected {
+			t.Errorf("with %d%% of misses, the split keys are %q, expected a split: %v", missPercent, splitKeys, isSplitExpected)
+		}
+	}
+}
+
 func TestFindSeparator(t *testing.T) {
 	for _, test := range []struct{ low, high, expected tile.RoutingKey }{
 		{"tiles/1234", "tiles/1789", "tiles/17"},

@@ -160,8 +160,8 @@ func (s *Segment) readUsage(reader *wire.Reader) {
 type Machine struct {
 	// SegmentCacheCount is the number of segments above which only some are in memory. It may be set before Load.
 	SegmentCacheCount int
-	// BodyCache may be set before Load.
-	BodyCache *tileindex.BodyCache
+	// Bodies.Cache may be set before Load.
+	Bodies tileindex.CachedBodies
 
 	scheduler sched.Scheduler
 	store     kv.Store

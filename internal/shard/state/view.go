@@ -30,8 +30,11 @@ func (v View) RUnlock() { v.machine.mutex.RUnlock() }
 
 // GetIndex returns the shard's index, which needs no lock.
 func (v View) GetIndex() tileindex.Index {
-	return tileindex.New(v.machine.store, v.machine.id).WithBodyCache(v.machine.BodyCache)
+	return tileindex.New(v.machine.store, v.machine.id).WithBodyCache(&v.machine.Bodies)
 }
+
+// GetMissedTileCount returns tileindex.CachedBodies.MissedTileCount, which needs no lock.
+func (v View) GetMissedTileCount() int64 { return v.machine.Bodies.MissedTileCount.Load() }
 
 // GetRangeState may be called with or without the lock.
 func (v View) GetRangeState() RangeState { return *v.machine.rangeState.Load() }

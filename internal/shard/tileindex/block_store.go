@@ -42,7 +42,7 @@ type blockStore struct {
 	body    *blockBody
 	err     error
 	// bodies may be nil.
-	bodies *BodyCache
+	bodies *CachedBodies
 }
 
 func (s *blockStore) close() error {

@@ -2,6 +2,7 @@ package tileindex
 
 import (
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -25,9 +26,17 @@ type BodyCache struct {
 	size       int
 }
 
-// WithBodyCache returns an index whose lookups use cache, which may be nil.
-func (x Index) WithBodyCache(cache *BodyCache) Index {
-	x.bodies = cache
+// CachedBodies is one shard's use of a BodyCache.
+type CachedBodies struct {
+	// Cache may be nil.
+	Cache *BodyCache
+	// MissedTileCount sums the tiles of the blocks that lookups have decoded, because Cache lacked them.
+	MissedTileCount atomic.Int64
+}
+
+// WithBodyCache returns an index whose lookups use bodies.
+func (x Index) WithBodyCache(bodies *CachedBodies) Index {
+	x.bodies = bodies
 	return x
 }
 
@@ -40,19 +49,19 @@ func (b *blockBody) getMemorySize() int {
 }
 
 // findBody returns the body of the current block of blocks, or nil after an error. Its getKeys may be nil.
-func (c *BodyCache) findBody(blocks *blockStore) *blockBody {
+func (b *CachedBodies) findBody(blocks *blockStore) *blockBody {
 	block := blocks.current
-	if c == nil || blocks.body != nil || block.bodySize < minCachedTileSize*block.TileCount {
+	if b == nil || b.Cache == nil || blocks.body != nil || block.bodySize < minCachedTileSize*block.TileCount {
 		return blocks.getBody()
 	}
-	identity := block.hashBodyIdentity()
+	c, identity := b.Cache, block.hashBodyIdentity()
 	c.mutex.Lock()
 	cached := c.bodies[identity]
 	c.mutex.Unlock()
 	if cached != nil {
 		return cached
 	}
-	if blocks.getBody() != nil {
+	if b.MissedTileCount.Add(int64(block.TileCount)); blocks.getBody() != nil {
 		added := *blocks.body
 		added.getKeys = nil // Its result would be retained too.
 		c.addBody(identity, &added)

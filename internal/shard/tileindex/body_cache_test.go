@@ -10,7 +10,8 @@ import (
 // Each round has the same keys at other locations. Its second lookups find no body in the store.
 func TestLookupsDecodeEachBodyOnce(t *testing.T) {
 	store, _ := openIsolatedStore(t)
-	index, tiles := New(store, 1).WithBodyCache(&BodyCache{}), drawTiles(rand.New(rand.NewPCG(1, 0)), 3000)
+	bodies := &CachedBodies{Cache: &BodyCache{}}
+	index, tiles := New(store, 1).WithBodyCache(bodies), drawTiles(rand.New(rand.NewPCG(1, 0)), 3000)
 	for round := range 3 {
 		for position := range tiles {
 			if entry := &tiles[position].Entry; entry.Info.Size > 0 {
@@ -27,6 +28,9 @@ func TestLookupsDecodeEachBodyOnce(t *testing.T) {
 					}
 				}))
 			}
+		}
+		if missedCount := bodies.MissedTileCount.Swap(0); missedCount != int64(len(tiles)) {
+			t.Errorf("round %d: the missed blocks have %d tiles, expected %d", round, missedCount, len(tiles))
 		}
 	}
 }

@@ -33,7 +33,7 @@ type Index struct {
 	store  kv.Store
 	id     clustermap.ShardID
 	caches *caches
-	bodies *BodyCache
+	bodies *CachedBodies
 }
 
 // New returns the index of shard id in store.
