@@ -1,6 +1,6 @@
 # Two tests of full clusters had been weakened
 
-A reviewer, a model, found both. In each case the old assertion contradicts another promise, so it was replaced. Nobody has checked the replacements yet.
+A reviewer, a model, found both. In each case the old assertion contradicts another promise, so it was replaced. [A reviewer](weakened-tests.md#review) found the first replacement weaker.
 
 ## `checkReclaimWithLargeCheckpoint`
 
