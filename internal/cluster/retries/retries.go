@@ -145,11 +145,12 @@ func (s *Search) mayRetry(applied []AppliedRequest, key refusalKey) bool {
 			continue
 		}
 		hasUnsettled = true
-		// Commands that have ended before the change count as one caller.
-		if times.closedAt >= s.startedAt-request.ReplacedAge && (!isUnknown || !request.HasGatewayContinued) {
+		// Commands that have ended in order before the change count as one caller.
+		wasOpen := times.closedAt >= s.startedAt-request.ReplacedAge && (!isUnknown || !request.HasGatewayContinued)
+		if wasOpen || times.isReset {
 			runCount++
-			waitingCount, hasObservedWait = max(waitingCount, runCount), hasObservedWait || !times.isQuiet
 		}
+		waitingCount, hasObservedWait = max(waitingCount, runCount), hasObservedWait || wasOpen && !times.isQuiet
 	}
 	maxAttemptCount := digest.MaxAttemptCount
 	// A caller with more attempts than its default keeps its connection, and a command that is repeated does not.
@@ -192,6 +193,7 @@ type responseTimes struct {
 	settledAt, closedAt time.Duration
 	// isQuiet means that the gateway has seen no sign of a loss: the connection is idle, or it cannot tell.
 	isQuiet bool
+	isReset bool
 }
 
 // unknownTime is the time of a response whose gateway does not answer, or has crashed.
@@ -200,12 +202,12 @@ const unknownTime = sched.Forever - 1
 func (d *Detector) queryResponse(response protocol.ResponseID) responseTimes {
 	gateway := d.Maps.GetMap().GetNode(clustermap.NodeID(response.Node))
 	if gateway == nil {
-		return responseTimes{unknownTime, unknownTime, true}
+		return responseTimes{unknownTime, unknownTime, true, false}
 	}
 	body, err := d.QueryGateway(gateway.Address, wire.AppendUvarint(nil, response.Number))
 	state := protocol.DecodeResponseState(body)
 	if err != nil || state.SettledAge == protocol.UnknownResponseAge {
-		return responseTimes{unknownTime, unknownTime, true}
+		return responseTimes{unknownTime, unknownTime, true, false}
 	}
 	convertAge := func(age time.Duration) time.Duration {
 		if age == 0 {
@@ -213,7 +215,7 @@ func (d *Detector) queryResponse(response protocol.ResponseID) responseTimes {
 		}
 		return d.Scheduler.Now() - age
 	}
-	return responseTimes{convertAge(state.SettledAge), convertAge(state.ClosedAge), state.IsIdle}
+	return responseTimes{convertAge(state.SettledAge), convertAge(state.ClosedAge), state.IsIdle, state.IsReset}
 }
 
 // recentMap remembers a value for at least protocol.MaxUnmarkedRetryDelay after its last update.

@@ -96,14 +96,15 @@ func TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft(t *testing.T) {
 		// The counts are those of a command, a command that keeps its connection, and an unknown client.
 		expected [3]int
 	}{
-		"delivered":                {[]protocol.ResponseState{deliveredState}, [3]int{0, 0, 0}},
-		"settled before a change":  {[]protocol.ResponseState{{SettledAge: 30 * time.Second, ClosedAge: 30 * time.Second}}, [3]int{0, 0, 0}},
-		"closed before a change":   {[]protocol.ResponseState{closedState, {ClosedAge: 90 * time.Second}, {ClosedAge: 150 * time.Second}}, [3]int{2, 2, 10}},
-		"idle":                     {[]protocol.ResponseState{{IsIdle: true}}, [3]int{2, 2, 10}},
-		"crashed":                  {[]protocol.ResponseState{crashedState}, [3]int{2, 2, 10}},
-		"lost":                     {[]protocol.ResponseState{lostState}, [3]int{2, 29, 10}},
-		"lost before a later call": {[]protocol.ResponseState{deliveredState, lostState}, [3]int{2, 29, 10}},
-		"two lost":                 {[]protocol.ResponseState{lostState, lostState}, [3]int{4, 58, 10}},
+		"delivered":                 {[]protocol.ResponseState{deliveredState}, [3]int{0, 0, 0}},
+		"settled before a change":   {[]protocol.ResponseState{{SettledAge: 30 * time.Second, ClosedAge: 30 * time.Second}}, [3]int{0, 0, 0}},
+		"closed before a change":    {[]protocol.ResponseState{closedState, {ClosedAge: 90 * time.Second}, {ClosedAge: 150 * time.Second}}, [3]int{2, 2, 10}},
+		"idle":                      {[]protocol.ResponseState{{IsIdle: true}}, [3]int{2, 2, 10}},
+		"crashed":                   {[]protocol.ResponseState{crashedState}, [3]int{2, 2, 10}},
+		"lost":                      {[]protocol.ResponseState{lostState}, [3]int{2, 29, 10}},
+		"lost before a later call":  {[]protocol.ResponseState{deliveredState, lostState}, [3]int{2, 29, 10}},
+		"two reset before a change": {[]protocol.ResponseState{{ClosedAge: 30 * time.Second, IsReset: true}, {ClosedAge: 90 * time.Second, IsReset: true}}, [3]int{4, 4, 10}},
+		"two lost":                  {[]protocol.ResponseState{lostState, lostState}, [3]int{4, 58, 10}},
 	} {
 		var applied []AppliedRequest
 		for number := range test.states {

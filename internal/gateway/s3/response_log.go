@@ -49,6 +49,8 @@ type loggedResponse struct {
 	answeredAt time.Duration
 	// isFinal means that the gateway closes the connection after the response.
 	isFinal bool
+	// hasProxy means that an HTTP proxy shows itself. isReset is protocol.ResponseState.IsReset.
+	hasProxy, isReset bool
 	// closedAt is when the connection has ended after the response, or 0.
 	closedAt time.Duration
 	// The caller counts as waiting until settledAt, and its retry arrives before expiresAt.
@@ -129,7 +131,7 @@ func (c *connection) noteClose() {
 		case isReset && response.ignoresReset, !isReset && response.needsFailure:
 			log.removeResponse(response)
 		case isReset:
-			response.closedAt = sched.Real{}.Now()
+			response.closedAt, response.isReset = sched.Real{}.Now(), !response.hasProxy
 			log.endResponse(response, response.resetRetryDelay)
 		default:
 			response.closedAt = sched.Real{}.Now()
@@ -180,7 +182,7 @@ func (l *responseLog) describeConnection(number uint32) (state protocol.Response
 	case response.socket != nil:
 		state.IsIdle = response.isIdle()
 	case response.closedAt != 0:
-		state.ClosedAge = max(sched.Real{}.Now()-response.closedAt, 1)
+		state.ClosedAge, state.IsReset = max(sched.Real{}.Now()-response.closedAt, 1), response.isReset
 	}
 	return state
 }

@@ -38,18 +38,20 @@ type ResponseState struct {
 	ClosedAge time.Duration
 	// IsIdle means that the connection is open, and has acknowledged the response.
 	IsIdle bool
+	// IsReset means that a reset has ended the connection, and that no HTTP proxy shows itself.
+	IsReset bool
 }
 
 // Encode returns the body of the RPC's response.
 func (s ResponseState) Encode() []byte {
-	return wire.AppendBool(appendDurations(nil, s.SettledAge, s.ClosedAge), s.IsIdle)
+	return wire.AppendBool(wire.AppendBool(appendDurations(nil, s.SettledAge, s.ClosedAge), s.IsIdle), s.IsReset)
 }
 
 // DecodeResponseState leaves a missing field 0.
 func DecodeResponseState(body []byte) (state ResponseState) {
 	reader := wire.NewReader(body)
 	readDurations(reader, &state.SettledAge, &state.ClosedAge)
-	state.IsIdle = reader.Bool()
+	state.IsIdle, state.IsReset = reader.Bool(), reader.Bool()
 	return state
 }
 
