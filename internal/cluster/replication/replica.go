@@ -65,7 +65,8 @@ type replica struct {
 	refusal       payloadRefusal
 	// upToDateTime is when an append last reached the commit index of its leader, or 0.
 	upToDateTime time.Duration
-	divergence   divergenceState
+	// divergedTerm is 0, or the last term whose leader has contradicted a committed entry.
+	divergedTerm uint64
 	applyQueue   []*raftpb.Message
 	// applyQueueTick is when the first message of applyQueue was added.
 	applyQueueTick int64
