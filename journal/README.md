@@ -633,7 +633,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The search after a recovery skipped a stripe of which the log had only the first moves](bugs/recovery/adoption-skips-partly-committed-stripe.md)
 - [A recovery from a stale survivor lost compacted tiles with partial keys](bugs/recovery/adoption-with-partial-keys.md)
 - [A shard with large records never got a checkpoint](bugs/recovery/budget-starves-checkpoints.md)
-- [A replica with a lost committed entry kept its shard degraded](bugs/recovery/diverged-replica-never-catches-up.md)
+- [A replica with a lost committed entry keeps its shard degraded (open)](bugs/recovery/diverged-replica-never-catches-up.md)
 - [A new shard has no checkpoint for up to 2 minutes (open)](bugs/recovery/first-checkpoint-waits-for-budget.md)
 - [Two replaced SSDs got only some staged tiles back](bugs/recovery/full-journals-restore-whole-payloads.md)
 - [`health` was `ok` beside the tiles that a recovery had lost (K23)](bugs/recovery/health-ok-beside-lost-tiles.md)
@@ -706,6 +706,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A second restore left a slide incomplete](bugs/restore/second-restore-left-a-slide-incomplete.md)
 - [Three wrong clocks misdate changes (open; no fix is possible)](bugs/restore/three-wrong-clocks.md)
 - [Two wrong clocks misdated changes](bugs/restore/two-wrong-clocks.md)
+- [A wider legal hold forgot the restorable time of a released one](bugs/restore/wider-hold-forgets-restorable-time.md)
 - [A restore included a write that no read had seen yet](bugs/restore/write-dated-before-its-commit.md)
 
 ### space

@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -32,31 +33,59 @@ func (h *LegalHolds) getRestorableStart(hold *LegalHold) (start int64, isKept bo
 
 // FindRestorableStart returns the earliest Unix milliseconds to which a single hold lets all of selection be restored.
 func (h *LegalHolds) FindRestorableStart(bucket string, selection tile.Selection) (start int64, isFound bool) {
+	return findEarliestStart(h.iterateCoveringHolds(bucket, selection))
+}
+
+// FindKeyRestorableStart is FindRestorableStart for one key.
+func (h *LegalHolds) FindKeyRestorableStart(bucket, key string) (start int64, isFound bool) {
+	return findEarliestStart(h.iterateHolds(bucket, key, func(held tile.Selection) bool { return held.Contains(key) }))
+}
+
+// IsNeededByWiderHold reports whether an unexpired hold covers released and has a later restorable start. That hold has promised the
+// start of released for those keys, and keeps their versions anyway.
+func (h *LegalHolds) IsNeededByWiderHold(released *LegalHold, isExpired func(LegalHold) bool) bool {
+	start, isKept := h.getRestorableStart(released)
+	for wider, widerStart := range h.iterateCoveringHolds(released.Bucket, tile.Selection{Prefix: released.Prefix, IsPartial: released.IsPartial}) {
+		if isKept && widerStart > start && !isExpired(*wider) {
+			return true
+		}
+	}
+	return false
+}
+
+func findEarliestStart(holds iter.Seq2[*LegalHold, int64]) (start int64, isFound bool) {
+	for _, from := range holds {
+		if !isFound || from < start {
+			start, isFound = from, true
+		}
+	}
+	return start, isFound
+}
+
+// iterateCoveringHolds is iterateHolds for the holds that contain all of selection.
+func (h *LegalHolds) iterateCoveringHolds(bucket string, selection tile.Selection) iter.Seq2[*LegalHold, int64] {
 	keys, prefixes := selection.Expand()
-	return h.findEarliestStart(bucket, selection.Prefix, func(held tile.Selection) bool {
+	return h.iterateHolds(bucket, selection.Prefix, func(held tile.Selection) bool {
 		return !slices.ContainsFunc(keys, func(key string) bool { return !held.Contains(key) }) &&
 			!slices.ContainsFunc(prefixes, func(prefix string) bool { return !held.ContainsPrefix(prefix) })
 	})
 }
 
-// FindKeyRestorableStart is FindRestorableStart for one key.
-func (h *LegalHolds) FindKeyRestorableStart(bucket, key string) (start int64, isFound bool) {
-	return h.findEarliestStart(bucket, key, func(held tile.Selection) bool { return held.Contains(key) })
-}
-
-// findEarliestStart examines the holds whose Prefix starts name.
-func (h *LegalHolds) findEarliestStart(bucket, name string, isCovered func(held tile.Selection) bool) (start int64, isFound bool) {
-	all := h.includeReleased().List()
-	for length := range len(name) + 1 {
-		index, _ := slices.BinarySearchFunc(all, LegalHold{Bucket: bucket, Prefix: name[:length]}, CompareLegalHolds)
-		for ; index < len(all) && all[index].Bucket == bucket && all[index].Prefix == name[:length]; index++ {
-			from, isKept := h.getRestorableStart(&all[index])
-			if isKept && (!isFound || from < start) && isCovered(tile.Selection{Prefix: all[index].Prefix, IsPartial: all[index].IsPartial}) {
-				start, isFound = from, true
+// iterateHolds yields each hold that keeps versions, whose Prefix starts name and that satisfies isCovered, with its restorable start.
+func (h *LegalHolds) iterateHolds(bucket, name string, isCovered func(held tile.Selection) bool) iter.Seq2[*LegalHold, int64] {
+	return func(yield func(*LegalHold, int64) bool) {
+		all := h.includeReleased().List()
+		for length := range len(name) + 1 {
+			index, _ := slices.BinarySearchFunc(all, LegalHold{Bucket: bucket, Prefix: name[:length]}, CompareLegalHolds)
+			for ; index < len(all) && all[index].Bucket == bucket && all[index].Prefix == name[:length]; index++ {
+				hold := &all[index]
+				start, isKept := h.getRestorableStart(hold)
+				if isKept && isCovered(tile.Selection{Prefix: hold.Prefix, IsPartial: hold.IsPartial}) && !yield(hold, start) {
+					return
+				}
 			}
 		}
 	}
-	return start, isFound
 }
 
 // KeepsVersions reports whether a hold keeps the versions of a key from firstKey through lastKey, whose change was up to the Unix

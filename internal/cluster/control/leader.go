@@ -32,6 +32,8 @@ type leader struct {
 	bucketCalls   bucketCallLog
 	monitorSignal sched.Signal
 	publishSignal sched.Signal
+	// lastEmptyHoldScan belongs to the monitor. It is the last scan that found no hold to remove.
+	lastEmptyHoldScan holdExpiryScan
 	// proposal is the last one. It is done before the next change is computed.
 	proposal atomic.Pointer[proposal]
 

@@ -92,7 +92,14 @@ func planLegalHolds(current *state, request *protocol.BucketRequest, now time.Ti
 	return planHoldPages(current, changed, request.Action == protocol.BucketSetLegalHolds)
 }
 
+// holdExpiryScan identifies the input of planReleasedHoldExpiry, which searches the wider holds only when that has changed.
+type holdExpiryScan struct {
+	version      uint64
+	expiredCount int
+}
+
 // planReleasedHoldExpiry removes the released holds of one page whose undelete period has ended, which lets their versions expire.
+// It keeps those that a wider hold needs.
 func (l *leader) planReleasedHoldExpiry(current *state) (command, error) {
 	if !current.LegalHolds.HasReleased() {
 		return command{}, nil
@@ -103,12 +110,27 @@ func (l *leader) planReleasedHoldExpiry(current *state) (command, error) {
 		policy := current.Buckets[hold.Bucket].Policy
 		return hold.ReleasedAt != 0 && !policy.IsRetained(hold.ReleasedAt, now.GetCutoff(policy.UndeletePeriod))
 	}
+	scan := holdExpiryScan{version: current.LegalHolds.GetVersion()}
 	for index := range current.bucketPages {
-		if holds := current.bucketPages[index].LegalHolds.Holds; slices.ContainsFunc(holds, isExpired) {
-			changes, err := planHoldPages(current, map[int][]clustermap.LegalHold{index: slices.DeleteFunc(slices.Clone(holds), isExpired)}, false)
+		for _, hold := range current.bucketPages[index].LegalHolds.Holds {
+			if isExpired(hold) {
+				scan.expiredCount++
+			}
+		}
+	}
+	if scan == l.lastEmptyHoldScan {
+		return command{}, nil
+	}
+	isRemovable := func(hold clustermap.LegalHold) bool {
+		return isExpired(hold) && !current.LegalHolds.IsNeededByWiderHold(&hold, isExpired)
+	}
+	for index := range current.bucketPages {
+		if holds := current.bucketPages[index].LegalHolds.Holds; slices.ContainsFunc(holds, isRemovable) {
+			changes, err := planHoldPages(current, map[int][]clustermap.LegalHold{index: slices.DeleteFunc(slices.Clone(holds), isRemovable)}, false)
 			return command{Delta: changes}, err
 		}
 	}
+	l.lastEmptyHoldScan = scan
 	return command{}, nil
 }
 

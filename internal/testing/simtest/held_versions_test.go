@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/testing/knownbug"
 )
 
 const heldUndeletePeriod = 30 * time.Second
@@ -97,6 +98,45 @@ func TestHeldVersionsExpireAfterTheRelease(t *testing.T) {
 		h.requireRetainedCount(0)
 		h.Require(h.sender.client.SetLegalHolds(background, undeleteBucket, hold))
 		h.requireRefusedRestore(client.Selection{Prefix: h.name}, intact.takenAt)
+	})
+}
+
+// replaceHold deletes a slide, holds its name, and replaces that hold by successor after the period. It returns the intact slide.
+func (h *slideHistory) replaceHold(successor client.LegalHold) slideSnapshot {
+	owner, first := h.sender.client, newLegalHold(h.name)
+	h.putSlide(20)
+	intact := h.getLastSnapshot()
+	h.deleteAll()
+	h.Require(owner.SetLegalHolds(background, undeleteBucket, first))
+	h.waitBeyondThePeriod()
+	h.Require(errors.Join(owner.SetLegalHolds(background, undeleteBucket, successor), owner.ReleaseLegalHolds(background, undeleteBucket, first)))
+	h.waitBeyondThePeriod()
+	return intact
+}
+
+func TestWiderHoldKeepsTheRestorableTimeOfAReleasedHold(t *testing.T) {
+	runWithUndeletePeriod(t, 1, heldUndeletePeriod, 0, func(h *slideHistory) {
+		owner, wider := h.sender.client, newLegalHold(h.name[:2])
+		wider.IsPartial = true
+		intact := h.replaceHold(wider)
+		h.requireRefusedRestore(client.Selection{Prefix: wider.Prefix, IsPartial: true}, intact.takenAt)
+		h.Require(owner.ReleaseLegalHolds(background, undeleteBucket, wider))
+		h.Sleep(heldUndeletePeriod * 2 / 3)
+		h.requireRestore(intact, &client.RestoreCounts{RestoredCount: len(intact.tiles)})
+		h.waitBeyondThePeriod()
+		h.requireRetainedCount(0)
+		h.requireRefusedRestore(client.Selection{Prefix: h.name}, intact.takenAt)
+	})
+}
+
+func TestOverlappingHoldKeepsTheRestorableTimeOfAReleasedHold(t *testing.T) {
+	knownbug.ExpectFailure(t, "the earliest time that the bucket's undelete period", func(t *testing.T) {
+		runWithUndeletePeriod(t, 1, heldUndeletePeriod, 0, func(h *slideHistory) {
+			overlapping := newLegalHold(h.name + "_")
+			overlapping.IsPartial = true
+			intact := h.replaceHold(overlapping)
+			h.Require(getError(h.sender.client.Restore(background, undeleteBucket, client.Selection{Prefix: h.name + "_files/"}, intact.takenAt)))
+		})
 	})
 }
 

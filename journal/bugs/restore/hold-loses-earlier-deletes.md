@@ -7,6 +7,6 @@
   A sweep reads its time before its map, so one that lacks the hold removes nothing after that time. A new hold within an older one inherits its time.
 - **What else a restore needs:** retained blocks that overlap the hold, tombstones with the history of completions, and the limits of earlier purges. All stay.
 - **Rejected:** refusing a period of 0 under a hold. The same verb releases the hold, and a follower that copies both could be refused for good. `undelete_enabled_at` ends the hold's promise instead.
-- **Remains:** a wider hold does not inherit from a narrower one.
+- **Later:** [a wider hold keeps the time of a narrower one](wider-hold-forgets-restorable-time.md).
 - **Cost:** the space of the held versions, and of the other tiles in their blocks.
 - **Tests:** simtest/held_versions_test.go.
