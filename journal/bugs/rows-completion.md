@@ -35,3 +35,8 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 ## Not reproduced
 
 A tester (a model) suspected that a numbered Zoomify slide in a marked directory counts as tiles of other uploads. Six such layouts of Zoomify and IIIF uploaded and completed twice each, without that notice. Deeper nestings were not tried.
+
+## Not tried
+
+By a tester's and my reading, the delete of a whole block of indexed `.dzi` files, as by an expiry, is one change without keys, and ends no completion. A rule that covers those files normally covers their tiles too, whose expiry does.
+`finishBlockDelete` would have to report each key of such a block, from level 4.

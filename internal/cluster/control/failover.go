@@ -69,7 +69,7 @@ func planFailover(current *state, name string, appliesSettings bool, now time.Ti
 	if bucket.Backup.FailedOverAt.IsZero() {
 		bucket.Backup.FailedOverAt = now.UTC()
 	}
-	activateCredentials(&bucket, &access, name)
+	activateCredentials(current, &bucket, &access, name)
 	isLocking := appliesSettings && activateSettings(&bucket)
 	if isLocking {
 		bucket.Policy.IsLocked, bucket.Policy.Version, bucket.ClosedVersion = true, current.newDelta().Version, 0

@@ -32,6 +32,8 @@ type revokedCredential struct {
 	// KeyHash is that of the access key. Bucket is that of the credential.
 	KeyHash uint64 `json:"key_hash"`
 	Bucket  string `json:"bucket,omitempty"`
+	// IsOwn means that no failover had enabled the credential, so that no failback ends with its revocation.
+	IsOwn bool `json:"is_own,omitempty"`
 }
 
 func (a *accessRecord) isRevoked(accessKey string) bool {
@@ -48,9 +50,12 @@ func revokeStandby(current *state, access *accessRecord, accessKey string) {
 			access.Standby = access.Standby.replace(bucket, credentials)
 		}
 	}
-	if credential := current.Credentials[accessKey]; current.HasLevel(clustermap.Level4) && credential.MayBeCopied(credential.Bucket) && !isAfterFailback(current, &credential) {
+	credential, keyHash := current.Credentials[accessKey], xxh3.HashString(accessKey)
+	isOwn := !slices.Contains(access.Enabled, keyHash)
+	access.Enabled = slices.DeleteFunc(slices.Clone(access.Enabled), func(enabled uint64) bool { return enabled == keyHash })
+	if current.HasLevel(clustermap.Level4) && credential.MayBeCopied(credential.Bucket) && (isOwn || !isAfterFailback(current, &credential)) {
 		kept := access.Revoked[max(len(access.Revoked)+1-maxRevokedCount, 0):]
-		access.Revoked = append(slices.Clip(kept), revokedCredential{KeyHash: xxh3.HashString(accessKey), Bucket: credential.Bucket})
+		access.Revoked = append(slices.Clip(kept), revokedCredential{KeyHash: keyHash, Bucket: credential.Bucket, IsOwn: isOwn})
 	}
 }
 
@@ -68,7 +73,9 @@ func isAfterFailback(current *state, credential *clustermap.Credential) (hasFail
 
 // forgetRevocations ends a failback, in which the operator has revoked what the failover of bucket had enabled.
 func forgetRevocations(access *accessRecord, bucket string) {
-	access.Revoked = slices.DeleteFunc(slices.Clone(access.Revoked), func(revoked revokedCredential) bool { return revoked.Bucket == "" || revoked.Bucket == bucket })
+	access.Revoked = slices.DeleteFunc(slices.Clone(access.Revoked), func(revoked revokedCredential) bool {
+		return !revoked.IsOwn && (revoked.Bucket == "" || revoked.Bucket == bucket)
+	})
 }
 
 // mayStoreStandby requires the administrator of all that a failover would change.
@@ -123,9 +130,14 @@ func activateSettings(bucket *clustermap.Bucket) (needsLock bool) {
 }
 
 // activateCredentials replaces no credential that the cluster has.
-func activateCredentials(bucket *clustermap.Bucket, access *accessRecord, name string) {
+func activateCredentials(current *state, bucket *clustermap.Bucket, access *accessRecord, name string) {
 	if bucket.Backup.CredentialCount > 0 { // Otherwise any are those of a deleted bucket.
 		credentials := cloneMap(access.Standby[name])
+		for _, accessKey := range slices.Sorted(maps.Keys(credentials)) {
+			if _, exists := access.Credentials[accessKey]; !exists && current.HasLevel(clustermap.Level4) {
+				access.Enabled = append(slices.Clip(access.Enabled), xxh3.HashString(accessKey))
+			}
+		}
 		maps.Copy(credentials, access.Credentials)
 		access.Credentials = credentials
 	}

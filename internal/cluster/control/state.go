@@ -53,6 +53,8 @@ type accessRecord struct {
 	Standby standbyCredentials `json:"standby,omitempty"`
 	// Revoked needs feature level 4. It has the latest revocations of credentials that a follower could copy, oldest first.
 	Revoked []revokedCredential `json:"revoked,omitempty"`
+	// Enabled needs feature level 4. It has the revokedCredential.KeyHash of each credential that a failover has added.
+	Enabled []uint64 `json:"enabled,omitempty"`
 }
 
 // delta brings any state with a version from From onward to Version. Records are in ID order.

@@ -286,6 +286,12 @@ func testSecondFailoverKeepsARevocation(p *sitePair) {
 	p.backup.administer(p.t, control.AdminRequest{Action: control.RevokeCredential, AccessKey: accessKey})
 	storeStandby(buckets[0])
 	requireEnabled(buckets[0], false)
+	// No failback ends with the revocation of a credential that the site has created itself.
+	p.backup.administer(p.t, control.AdminRequest{Action: control.CreateCredential, AccessKey: accessKey, Credential: standby.Credentials[accessKey]})
+	p.backup.administer(p.t, control.AdminRequest{Action: control.RevokeCredential, AccessKey: accessKey})
+	p.backup.administer(p.t, control.AdminRequest{Action: control.ResetBackup, Bucket: buckets[0]})
+	storeStandby(buckets[0])
+	requireEnabled(buckets[0], false)
 }
 
 func testDeleteWaitsForItsRelease(p *sitePair) {

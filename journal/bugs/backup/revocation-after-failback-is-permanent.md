@@ -10,3 +10,9 @@
 
 A tester (a model) ran a second failback. The main site's reset had set the flag too, so a key that was revoked there came back with its failover.
 The exemption now ends when a follower claims a bucket of the credential. A later revocation is permanent again: it is the same request as that of a leaked key, and enabling that one is the worse error.
+
+## The main site's reset forgot its own revocations
+
+The same tester revoked a key at the main site before the reset of a second failback, and that site's failover enabled it again. That was older than the fix above.
+The map now lists the keys that a failover has added (level 4), and only their revocations are forgotten or exempt. A main site that was rebuilt from the backup has all its keys from a failover,
+so its reset still forgets their revocations. Step 4 of the failback repeats them.
