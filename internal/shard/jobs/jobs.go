@@ -112,7 +112,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	e.chunks = newChunkTracker(e)
 	e.chunks.startTerm()
 	e.relocator, e.capacity = &relocator{environment: e}, capacityModel{term: term, runner: e.runner}
-	e.retention = &retention{term: term, runner: e.runner, locks: e.locks, adoption: e.adoption, pinned: map[chunkstore.SegmentID]struct{}{}}
+	e.retention = &retention{term: term, locks: e.locks, adoption: e.adoption, pinned: map[chunkstore.SegmentID]struct{}{}}
 	j := &Set{environment: e, repairer: &repairer{environment: e}, adoptionLock: sched.NewSemaphore(term.Scheduler, 1)}
 	j.Sealer = &Sealer{environment: e, progress: &sched.Event{}}
 	j.Checkpointer = &Checkpointer{environment: e, sealer: j.Sealer, sizer: &checkpointSizer{environment: e}}

@@ -17,7 +17,6 @@ import (
 // areFreesSuspended need the runner's lock. See journal/decisions/space-rule.md.
 type retention struct {
 	term     *leadership.Term
-	runner   *runner
 	locks    *segmentLocks
 	adoption *adoptionState
 	// pinned is the segments that a running split has sent to a child.
@@ -46,9 +45,9 @@ func (r *retention) needsRedundancy(candidate *state.Segment) bool {
 
 // isTableKeptForCheckpoint reports whether the last checkpoint may have blocks of candidate, an unreferenced listing table. Without it,
 // a recovery that undoes their delete could list no range with their keys. A table is small, so the run that it waits for
-// stays within the write budget. A purge does not wait.
+// stays within the write budget. During a purge, that run is due at once.
 func (r *retention) isTableKeptForCheckpoint(candidate *state.Segment) bool {
-	if !candidate.Layout.ID.IsListingTable() || r.runner.countRunning(jobPurge) > 0 {
+	if !candidate.Layout.ID.IsListingTable() {
 		return false
 	}
 	index, isNoted := r.emptiedTables[candidate.Layout.ID]

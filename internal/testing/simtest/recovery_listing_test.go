@@ -14,6 +14,15 @@ import (
 
 // The delete frees the slide's segments, and no checkpoint follows it.
 func TestListingAfterARecoveryUndoesTheDeleteOfAnIndexedSlide(t *testing.T) {
+	checkUndoneSlideDelete(t, false)
+}
+
+func TestPurgeOfAnotherPrefixFreesNoListingTableBeforeItsCheckpoint(t *testing.T) {
+	checkUndoneSlideDelete(t, true)
+}
+
+// checkUndoneSlideDelete loses all SSDs after a delete that no checkpoint has. With isPurging, a purge of another prefix follows the delete.
+func checkUndoneSlideDelete(t *testing.T, isPurging bool) {
 	t.Parallel()
 	isFailing, options := false, singleShardOptions
 	options.Settings.SlideIndexDelay = time.Second
@@ -36,6 +45,9 @@ func TestListingAfterARecoveryUndoesTheDeleteOfAnIndexedSlide(t *testing.T) {
 		expected := listSlide()
 		isFailing = true
 		deleteSlide()
+		if isPurging {
+			s.Require(getError(s.client.Purge(background, simcluster.Bucket, "other/")))
+		}
 		s.Sleep(30 * time.Second)
 		s.writeSlides("later") // Their seals reuse the slots.
 		loseSSDs(s.Machines)

@@ -8,5 +8,6 @@
 - **Why no stricter condition:** even a quorum that provably commits without the follower descends from an old copy. The follower's state is the only one with the lost writes,
   and the node's other shards are intact. To discard it is the operator's decision.
 - **What stays:** the follower drops an append that contradicts a committed entry, and logs an error once in each term. It never sets its state aside for that.
+- **Rerun on processes (twice):** only the old copy was set aside, and two of four shards were unavailable, as before the attempt. In the second run, `recover` with both returned nodes stopped brought the health to `ok`. The 40 puts were lost.
 - **Not covered:** two histories in the same term look equal. `recover` counts a running diverged replica towards a quorum, so its node must be stopped first.
 - **Tests:** `TestReplicaWithLostCommittedEntriesKeepsItsState`, and the expected failure `TestReplicaWithLostCommittedEntriesRejoins`.

@@ -8,5 +8,5 @@
 - **Fix:** the leader keeps an emptied table until a checkpoint has its deletes, which is due after half the reclaim time but stays within the write budget. Deletes cause one within 2 minutes anyway. The first attempt had failed because its runs exceeded the budget.
 - **Also failed:** making no run due (13 seeds of three random simulations missed reclaim times of seconds), and freeing the table after half the reclaim time (the test failed again).
 - **Cost:** a table's space returns up to 2 minutes later while the budget is spent, whatever the reclaim time. `TestExpiryOfIndexedSlidesForcesNoCheckpoint` passes unchanged.
-- **Not covered:** a running purge frees tables at once, seconds before it replaces the checkpoint. After a loss of all SSDs in between, repeat the delete.
+- **Later:** [a running purge freed the tables at once](purge-frees-listing-tables-early.md).
 - **Test:** `TestListingAfterARecoveryUndoesTheDeleteOfAnIndexedSlide`, which was an expected failure, and now also compares the details.
