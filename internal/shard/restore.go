@@ -121,6 +121,10 @@ func (w restorer) restoreSlice(
 	}
 	defer resumeExpiry()
 	holds, err := w.checkRestorable(sender, request)
+	if err == nil && request.DefersMarkers {
+		// The markers follow the requests to all shards, and checkMarker reads the completion history.
+		err = w.publisher.ReportImageChanges(request.AsOf)
+	}
 	if err != nil {
 		return nil, none, err
 	}

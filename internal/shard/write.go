@@ -34,6 +34,7 @@ type tileWriter struct {
 	catalog        *catalog.Registry
 	jobs           *jobs.Set
 	spanningSlides *feed.SpanningSlides
+	publisher      *feed.Publisher
 	uploads        uploadLocks
 	holds          holdGate
 	// recentDeletes is that of the replica.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -20,7 +21,7 @@ import (
 )
 
 // The descriptor and the named directories of an image are in other localities than its marker. Their leaders end its
-// completion when they read a change of them from the outbox, whatever has made it. Only a flush waits for that.
+// completion when they read a change of them from the outbox, whatever has made it. Only a flush and a restore wait for that.
 
 // maxPendingImageCount bounds the memory while the shards of the markers are unavailable.
 const maxPendingImageCount = 1 << 16
@@ -85,6 +86,26 @@ func (p *imageParts) endPendingCompletions() error {
 	if err := cmp.Or(failures...); err != nil {
 		return protocol.NewError(protocol.StatusUnavailable, "end the completion of an image: %v", err)
 	}
+	return nil
+}
+
+// ReportImageChanges returns once the completion histories of the images have the changes of their parts in this shard through the
+// Unix milliseconds asOf, which must have passed. It publishes nothing, and a repeated call with the same asOf returns at once.
+func (p *Publisher) ReportImageChanges(asOf int64) error {
+	if p.reportedAsOf.Load() == asOf || !p.term.Maps.GetMap().HasLevel(clustermap.Level4) {
+		return nil
+	}
+	var unpublished batch
+	// A concurrent publication or coalescing calls addChanges before it removes a change from this range.
+	_, err := p.outbox.VisitChanges(p.publishedIndex.Load()+1, p.outbox.GetLastIndex(), math.MaxInt, unpublished.addImageChanges)
+	if err != nil {
+		return err
+	}
+	p.images.addChanges(unpublished.changedImages)
+	if err := p.images.endPendingCompletions(); err != nil {
+		return err
+	}
+	p.reportedAsOf.Store(asOf)
 	return nil
 }
 

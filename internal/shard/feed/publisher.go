@@ -40,6 +40,8 @@ type Publisher struct {
 	changed, urgent sched.Signal
 	// These are entries of the shard's log. Both start at 0 in each term.
 	publishedIndex, releasedIndex atomic.Uint64
+	// reportedAsOf is the argument of the last successful ReportImageChanges.
+	reportedAsOf atomic.Int64
 
 	// lock is held during a publication or a coalescing, and guards publicationCount.
 	lock             *sched.Semaphore

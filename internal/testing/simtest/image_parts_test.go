@@ -61,6 +61,15 @@ func TestChangeOfAPartEndsTheCompletionOfItsImage(t *testing.T) {
 }
 
 func TestRestoreCompletesNoImageWhosePartWasHalfRewritten(t *testing.T) {
+	checkHalfRewrittenImages(t, imagePartDelay)
+}
+
+func TestRestoreCompletesNoImageWhosePartHasUnpublishedChanges(t *testing.T) {
+	checkHalfRewrittenImages(t, 0)
+}
+
+// checkHalfRewrittenImages starts each restore restoreDelay after the preceding step.
+func checkHalfRewrittenImages(t *testing.T, restoreDelay time.Duration) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
 		store := r.observer.client
@@ -89,7 +98,7 @@ func TestRestoreCompletesNoImageWhosePartWasHalfRewritten(t *testing.T) {
 				r.Require(image.putTile(background, image.getMarker()))
 			}
 			for _, asOf := range []time.Time{halfAt, intactAt} {
-				r.Sleep(imagePartDelay)
+				r.Sleep(restoreDelay)
 				r.Require(getError(store.Restore(background, scratchBucket, client.Selection{Prefix: name}, asOf)))
 				r.Sleep(imagePartDelay)
 				image.requireCompletion(asOf.Equal(intactAt), fmt.Sprint("a restore as of ", asOf))

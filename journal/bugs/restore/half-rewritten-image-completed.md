@@ -5,5 +5,5 @@
 - **Fix:** the request has up to 16 spans of changes. The marker's shard cuts each complete period at the first change after its start, also a past one. Where a span hides the exact time, the period ends early.
 - **Rejected:** one span for each request, which would end the completion of an image that is uploaded and then damaged within one publication.
 - **Stored form:** one more field in a slide operation of level 4.
-- **Not covered:** a restore within the seconds before that request arrives still reads the old history.
+- **Later:** [a restore within the seconds before that request](restore-precedes-report-of-a-part.md).
 - **Test:** `TestRestoreCompletesNoImageWhosePartWasHalfRewritten`.
