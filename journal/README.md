@@ -640,6 +640,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A map above one log entry blocked recovery](bugs/recovery/large-map-blocks-recovery.md)
 - [What a recovery left behind](bugs/recovery/lost-uploads-and-audit-gap.md)
 - [A parent freed sealed tiles of a child that was restored from its checkpoint](bugs/recovery/parent-frees-segments-of-restored-child.md)
+- [A purge freed other slides' listing tables before their checkpoint](bugs/recovery/purge-frees-listing-tables-early.md)
 - [`recover` advised `--config`, which was given](bugs/recovery/recover-advises-a-given-flag.md)
 - [`recover --dir` started a removed node](bugs/recovery/recover-starts-removed-node.md)
 - [`recover` never finished if the map had lost a split](bugs/recovery/recovered-map-lacks-split.md)
@@ -702,6 +703,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A restore deleted a tile after a purge or a salvage at level 3](bugs/restore/restore-after-a-purge-at-level-3.md)
 - [After a purge, a restore deleted tiles that had existed](bugs/restore/restore-after-a-purge.md)
 - [A restore completed a slide that another writer had changed meanwhile](bugs/restore/restore-completed-a-concurrent-write.md)
+- [A restore completed an image while the change of its part was unpublished](bugs/restore/restore-precedes-report-of-a-part.md)
 - [Retained tiles outlasted their period](bugs/restore/retained-tiles-outlast-their-period.md)
 - [A second restore left a slide incomplete](bugs/restore/second-restore-left-a-slide-incomplete.md)
 - [Three wrong clocks misdate changes (open; no fix is possible)](bugs/restore/three-wrong-clocks.md)
