@@ -818,6 +818,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A node that was killed during a split could not start again](bugs/write-ordering/history-record-cuts-a-write.md)
 - [An interrupted tar upload undid a later DELETE (A8)](bugs/write-ordering/interrupted-tar-upload-undoes-delete.md)
 - [Late puts all asked one catalog shard](bugs/write-ordering/late-puts-ask-one-catalog-shard.md)
+- [A retry missed a later write of the same log entry](bugs/write-ordering/later-write-of-the-same-entry.md)
 - [A leader whose clock stopped for over a minute undid a prefix delete](bugs/write-ordering/long-clock-stop-hides-prefix-delete.md)
 - [A node's stopped or fast clock hid that a PUT was abandoned (partly open)](bugs/write-ordering/node-clock-hides-delay.md)
 - [A PUT with an old signature undid a DELETE that the leader had forgotten (A12, rows 1 and 2)](bugs/write-ordering/old-signature-with-missing-history.md)

@@ -70,9 +70,9 @@ func (r *request) identifyWrite() error {
 		current.fallbackID = r.deriveInvocationID(sdkID, "")
 	}
 	// HAProxy resets its idle connections, and shows itself by default only by the lower case of header names.
-	hasLowerCase := bytes.Contains(r.exchange.Request.Header.RawHeaders(), []byte("host: "))
-	response := profile.newResponse(isProxied || hasLowerCase && profile.isUnknown, r.Headers.Has(resettingProxyHeader))
-	response.socket, response.hasProxy = &r.connection.socket, isProxied || hasLowerCase
+	hasLowerCase := profile.isUnknown && bytes.Contains(r.exchange.Request.Header.RawHeaders(), []byte("host: "))
+	response := profile.newResponse(isProxied || hasLowerCase, r.Headers.Has(resettingProxyHeader))
+	response.socket, response.hasProxy = &r.connection.socket, isProxied
 	r.connection.lastResponse.Store(r.server.responses.add(response))
 	var ignoredParameter string
 	if profile == &rcloneCommitProfile {

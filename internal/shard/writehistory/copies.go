@@ -99,6 +99,8 @@ func (h *History) describeCopy(key tile.RoutingKey, write *Write, outcome protoc
 
 // findReplacement reports whether key may have changed after replaced. It returns the ModifiedAt of the first such change,
 // or that of replaced if that is unknown. It requires the mutex.
+//
+// The writes of one log entry have one position. Only those of one generation have a known order, so any other counts as later.
 func (h *History) findReplacement(key tile.RoutingKey, replaced *Write) (isReplaced bool, modifiedAt int64) {
 	keyHash := hashKey(key)
 	var first *Write
@@ -107,7 +109,7 @@ func (h *History) findReplacement(key tile.RoutingKey, replaced *Write) (isRepla
 		for _, searched := range h.listDetailed(log) {
 			index := searched.getIndex()
 			for _, hash := range [...]uint64{keyHash, NewSlideResult(key).keyHash} {
-				for changed, write := index.getKey(index.numbers[hash]); changed != nil && write.Position.IsAfter(replaced.Position); changed, write = index.getKey(changed.previousNumber) {
+				for changed, write := index.getKey(index.numbers[hash]); changed != nil && write != replaced && !replaced.Position.IsAfter(write.Position); changed, write = index.getKey(changed.previousNumber) {
 					if visitedCount++; visitedCount > maxDigestChangeCount {
 						return true, replaced.ModifiedAt
 					}
@@ -118,7 +120,7 @@ func (h *History) findReplacement(key tile.RoutingKey, replaced *Write) (isRepla
 			}
 		}
 	}
-	if getLaterPosition(h.summary.floors[PutLog], h.summary.slideFloors[getSlideHash(keyHash)]).IsAfter(replaced.Position) {
+	if !replaced.Position.IsAfter(getLaterPosition(h.summary.floors[PutLog], h.summary.slideFloors[getSlideHash(keyHash)])) {
 		return true, replaced.ModifiedAt
 	}
 	return first != nil, cmp.Or(first, replaced).ModifiedAt

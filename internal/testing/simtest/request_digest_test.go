@@ -281,3 +281,36 @@ func TestKnownBugRetryOfAnUnrecognizedClientUndoesADelete(t *testing.T) {
 		})
 	})
 }
+
+// The later write starts at another time for each key, so that it sometimes shares a log entry with a repetition.
+func TestRetryFindsALaterWriteOfTheSameLogEntry(t *testing.T) {
+	t.Parallel()
+	runHistoryTrial(t, clustermap.Settings{}, func(r *trial, gateway *client.Client) {
+		const laterSize, startInterval = 77, 170 * time.Microsecond
+		other := r.Dial(r.Main, "gateway:2")
+		for index := range 90 {
+			source := r.newTile(fmt.Sprint("slide/", index), 100)
+			sendAttempt := func() error {
+				ctx := r.newUnmarkedAttempt()
+				router.GetWriteOptions(ctx).Caller.(*remoteCaller).timing.Digest.MaxAttemptCount = 30
+				return gateway.Upload(ctx, simcluster.Bucket, []client.Tile{source})[0].Err
+			}
+			r.Require(sendAttempt())
+			sched.RunParallel(r.Main, 2, func(task int) {
+				if task == 0 {
+					for range 4 {
+						_ = sendAttempt() // It is refused once the later write precedes it.
+					}
+					return
+				}
+				sched.Sleep(r.Main, time.Duration(index)*startInterval)
+				ctx := router.WithCaller(background, r.newSignedCaller(time.Millisecond))
+				r.Require(other.Upload(ctx, simcluster.Bucket, []client.Tile{r.newTile(source.Key, laterSize)})[0].Err)
+			})
+			info, err := gateway.Head(background, simcluster.Bucket, source.Key)
+			if r.Require(err); info.Size != laterSize {
+				r.Fatalf("a retry has replaced the later put of %s", source.Key)
+			}
+		}
+	})
+}

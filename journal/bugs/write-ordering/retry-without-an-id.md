@@ -95,7 +95,8 @@ That tester then found that the digest removed rclone's protection during an upg
 Below level 4 these calls keep their IDs (`TestRcloneKeepsItsIDsUntilTheFinalization`). It also showed the cost of the fourth attempt: after a gateway's crash, an `rclone delete` of tiles that it had deleted before failed once.
 That stays, because with three the retry after a long outage would delete a later tile.
 
-Its last find was two equal calls whose connections were reset before the change, and which shared two refusals: 20 of 20 puts were lost. A reset now adds its caller's attempts, unless an HTTP proxy shows itself.
+Its last find was two equal calls whose connections were reset before the change, and which shared two refusals: 20 of 20 puts were lost. A reset now adds its caller's attempts, unless `Via`, `X-Forwarded-For` or a close shows an HTTP proxy.
+Behind a proxy that shows nothing and resets its connections, a command can therefore fail once after several equal ones.
 An orderly close does not, since that is also the input of a command that is run twice. `TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft` has the case.
 
 ## What remains
