@@ -452,6 +452,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A write with an old signature was refused although its key kept changing](bugs/flaky-tests/old-signature-of-a-contended-key.md)
 - [The run of a planted bug met a seed that the unpatched code fails](bugs/flaky-tests/planted-bug-meets-a-failing-seed.md)
 - [A refused body outlasted the gateway's linger time](bugs/flaky-tests/refused-body-outlasts-linger.md)
+- [Review of the existing tests that changed between c9ba4a74 and 2ee6c1a8](bugs/flaky-tests/review-of-changed-tests.md)
 - [`TestSlowReadersYieldTheirMemory` failed now and then](bugs/flaky-tests/slow-reader-test.md)
 - [Two new tests with wall-clock limits failed now and then](bugs/flaky-tests/time-to-error-test.md)
 - [Two tests of full clusters had been weakened](bugs/flaky-tests/weakened-tests-space.md)

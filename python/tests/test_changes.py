@@ -10,6 +10,7 @@ import zarr
 from conftest import Cluster, generate_slide
 
 from stripeseal import Change, Client, CursorExpiredError, IncompleteSlideError, RequestError, StorageIndex
+from stripeseal._changes import list_slides
 from stripeseal._slides import list_key_slides
 from stripeseal.zarr import StripesealStore
 
@@ -166,6 +167,23 @@ def test_changed_descriptor_makes_its_slide_incomplete(client: Client, prefix: s
     client.put("study/a.dzi", b"2")
     with pytest.raises(IncompleteSlideError, match=r"was put after|its last change is not"):
         list(client.scan(prefix, require_complete=True))
+
+
+def test_descriptor_is_checked_while_the_feed_reports_a_completion(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Below feature level 4, the put of a descriptor does not change the state of its slide."""
+    client.upload({"study/a.dzi": b"0", "study/a_files/0/0": b"0"}, complete="study/a_files")
+    states = list(list_slides(client._transport, client.bucket, "study/"))
+    monkeypatch.setattr("stripeseal._completion.list_slides", lambda *_: states)
+    tiles = client.scan("study/a_files/", require_complete=True)
+    next(tiles)
+    time.sleep(1.5)  # The next put is then dated after the marker by any node.
+    client.put("study/a.dzi", b"1")
+    with pytest.raises(IncompleteSlideError, match="changed during the read"):
+        list(tiles)
+    with pytest.raises(IncompleteSlideError, match="was put after"):
+        list(client.scan("study/a_files/", require_complete=True))
 
 
 @pytest.mark.parametrize("slide", ["a.zarr/", "image/"])

@@ -144,10 +144,7 @@ func checkSteadyMix(t *testing.T, seed uint64, mix steadyMix) {
 		}
 		r.Sleep(mix.undeletePeriod + reclaimTime)
 		// The last slides are partly deleted, and compaction waits for the checkpoints of large records.
-		// Those of labels can also spend the budget of all time.
-		current := r.GetStatus()
-		isBudgetSpent := hasLargeRecords || mix.labelSize > 0 && current.CapacityAmplification > 1.87
-		if current.DeadBytes > current.LiveBytes || !isBudgetSpent && current.DeadBytes > current.LiveBytes/6 {
+		if current := r.GetStatus(); current.DeadBytes > current.LiveBytes || !hasLargeRecords && current.DeadBytes > current.LiveBytes/6 {
 			r.Fatalf("%d bytes are dead beside %d live bytes, one reclaim time after a load of %.2fx", current.DeadBytes, current.LiveBytes, current.CapacityAmplification)
 		}
 	})

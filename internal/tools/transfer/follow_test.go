@@ -53,7 +53,7 @@ var followTests = map[string]func(*sitePair){
 	"partition-rename": testRenameIntoAPartitionThatIsBehind, "partition-swap": testPartitionsRenameIntoEachOther,
 	"partition-twice": testSecondRenameIntoAPartitionThatHasPassedTheFirst, "partition-rate": testPartitionsShareTheWaitOfTheirDeletes,
 	"rename-fails": testRenameWhoseCopyFails, "rename-twice": testSecondRenameBeforeTheCopy, "whole-scan": testPurgedMassDeleteSendsNothing, "reset-loss": testResetConfirmsNoLaterLoss, "image-part": testPartEndsTheCompletionOfItsImageInTheBackup,
-	"after-reset": testDeletesAfterAResetAreCounted,
+	"after-reset": testDeletesAfterAResetAreCounted, "markers-arrive": testWaitingMarkersArrive,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -99,7 +99,12 @@ func testFollowedPrefix(p *sitePair) {
 }
 
 // The follower's partition has the slide S, but neither its descriptor nor the labels of Z.
-func testMarkerFollowsItsSlide(p *sitePair) {
+func testMarkerFollowsItsSlide(p *sitePair) { checkMarkersOfPartitions(p, false) }
+
+func testWaitingMarkersArrive(p *sitePair) { checkMarkersOfPartitions(p, true) }
+
+// Without deliversWaitingMarkers, the backup is reset while markers wait.
+func checkMarkersOfPartitions(p *sitePair, deliversWaitingMarkers bool) {
 	const partitionCount = 16
 	slides := map[string][]string{"a/S_files/": {"a/S.dzi", "a/S_files/0/0"}, "Z.zarr/": {"Z.zarr/labels/cells/0/0", "Z.zarr/0/0"}}
 	for slide, keys := range slides {
@@ -128,7 +133,7 @@ func testMarkerFollowsItsSlide(p *sitePair) {
 	// Each marker that has waited arrives in the next run of its partition.
 	for index := range partitionCount {
 		for slide := range slides {
-			if filter := (protocol.ChangeFilter{PartitionIndex: index, PartitionCount: partitionCount}); filter.IsInPartition(slide) {
+			if filter := (protocol.ChangeFilter{PartitionIndex: index, PartitionCount: partitionCount}); deliversWaitingMarkers && filter.IsInPartition(slide) {
 				running := p.startFollower(func(job *Follow) { job.Partition = Partition{Index: index, Count: partitionCount} })
 				p.waitForBackup("the marker of "+slide+" arrives", func(status.Backup) bool { return p.listEvents()[slide] == client.EventCompleted })
 				requireNoError(p.t, running.stop())
