@@ -124,6 +124,12 @@ func (c *connection) confirmResponse() {
 
 // noteClose precedes the close of the socket.
 func (c *connection) noteClose() {
+	isFinal := false
+	c.updateResponse(func(_ *responseLog, response *loggedResponse) { isFinal = response.isFinal })
+	// The close follows a final response at once, so its acknowledgement is still on the way.
+	for deadline := time.Now().Add(maxDeliveryWait); isFinal && c.socket.getState() == socketUnacknowledged && time.Now().Before(deadline); {
+		time.Sleep(deliveryPollInterval)
+	}
 	c.updateResponse(func(log *responseLog, response *loggedResponse) {
 		switch isReset, isAcknowledged := response.getOutputState(); {
 		case !response.isSent(), !isReset && !isAcknowledged:
@@ -150,11 +156,11 @@ func (r *loggedResponse) keepForRetries() {
 	r.expiresAt = r.settledAt + protocol.MaxUnmarkedRetryDelay + retryTransitTime
 }
 
-// getOutputState describes a connection that either side is closing. The gateway waits for no acknowledgement of a final response.
+// getOutputState describes a connection that either side is closing.
 func (r *loggedResponse) getOutputState() (isReset, isAcknowledged bool) {
 	isReset = true
 	_ = r.socket.Control(func(descriptor uintptr) { isReset, isAcknowledged = getOutputState(int(descriptor)) }) // Fails only after Close.
-	return isReset, isAcknowledged || r.isFinal
+	return isReset, isAcknowledged
 }
 
 func (r *loggedResponse) isSent() bool {

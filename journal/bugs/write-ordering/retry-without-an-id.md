@@ -99,6 +99,9 @@ Its last find was two equal calls whose connections were reset before the change
 Behind a proxy that shows nothing and resets its connections, a command can therefore fail once after several equal ones.
 An orderly close does not, since that is also the input of a command that is run twice. `TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft` has the case.
 
+Its checker also showed that a response with `Connection: close`, as from a stopping gateway, counted as delivered without an acknowledgement. The gateway now waits up to 200 ms for that before it closes.
+With its packets dropped, 20 of 20 later puts were lost before, and none after. Only that script tests it, since dropping packets needs root.
+
 ## What remains
 
 Each proof has two runs in which all nodes get the same bytes at the same times. In X the request is a retry, and must not be applied. In Y it is a new call.
