@@ -178,6 +178,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 ### access
 
 - [Any credential read all buckets and their rules through the Go client](bugs/access/client-reads-foreign-buckets.md)
+- [A cold start from outdated maps reopened a grace time](bugs/access/cold-start-reuses-an-epoch.md)
 - [A node that could not learn of a revocation honored the credential indefinitely](bugs/access/cut-off-node-honors-revoked-credential.md)
 - [An empty `--prefix` or `--bucket` gave a credential no limit](bugs/access/empty-scope-grants-everything.md)
 - [Three flags refused `30d`, `010` was 8, and a replacement lacked the balancer's name](bugs/access/flag-values-and-shared-names.md)

@@ -255,7 +255,7 @@ Testers (models) attacked the fixes once. The fixes of their finds were not atta
 - One large file in each slide gave 2.14x in every turnover, in one run before the revert of the checkpoints' limits.
 - One half-upgraded cluster completed a wrong slide in a restore, once. [One cause](restore/restore-after-a-purge-at-level-3.md) is fixed. Below level 4, past completions are still inferred: forced to level 3, the random model most often found a complete slide left incomplete.
 - The checks of MRXS and VSI ran only on synthetic files.
-- A cold start reuses an epoch of the verified time if its first three nodes have been down since before the previous cold start (read, not run). With wall clocks that are set back too, that could reopen a grace time by up to the 15 minutes between two saves. At level 2, a clock step during a shutdown still expires tiles.
+- A cold start from outdated maps may [still reuse an epoch](access/cold-start-reuses-an-epoch.md) in two short races (read, not run). At level 2, a clock step during a shutdown still expires tiles.
 - `haproxy-affinity.cfg` reuses connections, which hides a lost response of a client without IDs.
 - On five nodes, failed disks give "cluster is full" in a nearly empty cluster.
 

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,7 +90,7 @@ type Reading struct {
 // Start returns a Clock that samples its peers in the background. They must call Serve.
 func Start(config Config) *Clock {
 	c := &Clock{config: config, roundSignal: config.Scheduler.NewSignal(), nextEstimate: &sched.Event{}}
-	c.verified = &config.Server.verified
+	c.verified, config.Server.maps = &config.Server.verified, config.Maps
 	c.sampleSignal = config.Scheduler.NewSignal()
 	config.Scheduler.Go(c.runRounds)
 	config.Scheduler.Go(c.runSampler)
@@ -208,6 +209,9 @@ func (c *Clock) publishEstimate(next *estimate, samples []bounds, peers []verifi
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	own := c.verified.Load().removeSlew(c.config.Scheduler)
+	if own == nil && stored != nil && clusterMap.HasLevel(clustermap.Level4) {
+		peers = slices.DeleteFunc(peers, func(peer verifiedSample) bool { return peer.isOutdated(stored.epoch) })
+	}
 	if own != nil || len(peers) > 0 || stored == nil {
 		own = mergeVerifiedTimes(own, peers, next.bounds)
 	} else if clusterMap.HasLevel(clustermap.Level4) {

@@ -23,12 +23,16 @@ type clockResponse struct {
 	// VerifiedMicroseconds is 0 if the node has no verified time.
 	VerifiedMicroseconds int64  `json:"verified_microseconds,omitempty"`
 	Epoch                uint64 `json:"epoch,omitempty"`
+	// IsEpochUnsaved means that the node's map has an earlier epoch, as after a cold start.
+	IsEpochUnsaved bool `json:"is_epoch_unsaved,omitempty"`
 }
 
 // Server reports a node's times to its peers.
 type Server struct {
 	// verified is nil until the node has a verified time. Its writers hold Clock.mutex.
 	verified atomic.Pointer[verifiedOffset]
+	// maps is set before the first store to verified.
+	maps clustermap.Source
 }
 
 // Serve must precede the handler of rpc.MethodGetMap.
@@ -38,6 +42,7 @@ func Serve(server rpc.Server, scheduler sched.Scheduler) *Server {
 		response := clockResponse{UnixMicroseconds: scheduler.WallTime().UnixMicro()}
 		if verified := s.verified.Load().removeSlew(scheduler); verified != nil {
 			response.VerifiedMicroseconds, response.Epoch = (verified.offset + scheduler.Now()).Microseconds(), verified.epoch
+			response.IsEpochUnsaved = verified.epoch > s.maps.GetMap().VerifiedTime.Epoch
 		}
 		return response, nil
 	})
@@ -140,7 +145,7 @@ func (r *round) samplePeer(address string) {
 		r.samples = append(r.samples, sample)
 		if response.VerifiedMicroseconds != 0 {
 			verified := newSample(time.UnixMicro(response.VerifiedMicroseconds), sentAt, receivedAt)
-			r.verified = append(r.verified, verifiedSample{verified, response.Epoch})
+			r.verified = append(r.verified, verifiedSample{bounds: verified, epoch: response.Epoch, isUnsaved: response.IsEpochUnsaved})
 		}
 	}
 	r.pendingCount--

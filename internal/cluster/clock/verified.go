@@ -25,7 +25,13 @@ type verifiedOffset struct {
 // verifiedSample is the verified time of one peer.
 type verifiedSample struct {
 	bounds
-	epoch uint64
+	epoch     uint64
+	isUnsaved bool
+}
+
+// isOutdated reports whether the sample may be of a cold start from a map before storedEpoch, and so not continue that epoch.
+func (s verifiedSample) isOutdated(storedEpoch uint64) bool {
+	return s.isUnsaved && s.epoch <= storedEpoch
 }
 
 // newVerifiedOffset returns the offset that gives stored.Time to the monotonic time now, or nil if stored is empty.
@@ -50,7 +56,7 @@ func chooseLater(left, right *verifiedOffset) *verifiedOffset {
 // selectLatestEpoch returns the latest epoch of own, which may be nil, and of peers, with the samples of that epoch.
 func selectLatestEpoch(own *verifiedOffset, peers []verifiedSample) (epoch uint64, samples []bounds) {
 	if own != nil {
-		peers = append(slices.Clip(peers), verifiedSample{bounds{own.offset, own.offset}, own.epoch})
+		peers = append(slices.Clip(peers), verifiedSample{bounds: bounds{own.offset, own.offset}, epoch: own.epoch})
 	}
 	for _, peer := range peers {
 		if peer.epoch > epoch {

@@ -136,6 +136,33 @@ func TestNoShutdownOrClockStepReopensAGraceTime(t *testing.T) {
 	})
 }
 
+// Three nodes miss one cold start, and are the first in the next one. Their map leads to the same epoch again.
+func TestColdStartFromOutdatedMapsReopensNoGraceTime(t *testing.T) {
+	t.Parallel()
+	const graceTime = 30 * time.Second
+	runTrial(t, simcluster.Options{NodeCount: 8, ShardCount: 1}, func(r *trial) {
+		owner, settings := r.observer.client, client.BucketSettings{Retention: new(day), MetadataGraceTime: new(graceTime), IsLocked: true}
+		r.Require(errors.Join(owner.CreateBucket(background, heldBucket), owner.SetBucketSettings(background, heldBucket, settings)))
+		putKey := func() error {
+			return getError(owner.Put(background, heldBucket, r.newTile("slide.zarr/zarr.json", 300)))
+		}
+		outdated, others := r.Machines[5:], r.Machines[:5]
+		r.killAll()
+		startIfStopped(others...)
+		r.Sleep(15 * time.Second)
+		writtenAt := r.World.Now()
+		r.Require(putKey())
+		r.Sleep(3 * graceTime)
+		r.killAll()
+		setClockOffsets(r.Machines, writtenAt-r.World.Now())
+		startIfStopped(outdated...)
+		r.Sleep(10 * time.Second)
+		startIfStopped(others...)
+		r.Sleep(15 * time.Second)
+		requireErrors(r.Cluster, client.ErrRetention, map[string]error{"overwrite after the grace time": putKey()})
+	})
+}
+
 func TestConcurrentExtensionsKeepTheLongestRetention(t *testing.T) {
 	runWithRetention(t, client.BucketSettings{Retention: new(day)}, func(r *trial, owner *client.Client, _ func(string) error) {
 		for round := range time.Duration(20) {
