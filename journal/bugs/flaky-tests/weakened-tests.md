@@ -8,7 +8,7 @@
 | `TestSealThatCannotBePlacedWritesNoChunk` | 428a45ce waited for further seals | Restored; it passes. That commit's retry of a restore with "lost" tiles remains only while the test has unmounted disks. |
 | Healing of the random simulation | 7f6c55f6 erased disks that a node refuses | Kept. The old form fails with seed 170 on a right refusal: a machine with an empty SSD has disks whose node ID a running machine has, and cannot know that they were not taken from it. The step erases only in that state, and only after an address swap. |
 | Rollbacks after an address swap | 5c767cd7 rolled back only whole machines | Restored: the SSD or the capacity disks alone are rolled back too. |
-| The feed's checker | 8b413081 excused a purged nested slide | Restored; it passes. |
+| The feed's checker | 8b413081 excused a purged nested slide | Narrowed, after the review: it now also needs a delete of the slide's marker. The old form passed 300 seeds, and then failed seed 83 of 09aae996, where a `purged` change followed the slide's `completed`. The manual tells a reader to drop the slide then. |
 | The feed's checker | f2aadf0c excuses a put that raced with a delete | Kept. Such a put is ordered just before the delete and never applied, so no state differs from one without it. A put that any read has seen still needs its event. |
 | `runTrial` | 09d4c957 forced fragments on three seeds of four, and so on every test with one seed | Even seeds, and so those tests, have the default code. Odd seeds keep fragments, which the default gives few tiles of the tests. |
 | `test/scale/slide-indexes.sh` | 99% indexed became 80%, and one verification went | The verification is back, and 99% is required unless the amplification is above 1.87, where tables wait for the write budget; then 90% is. With 2 million tiles of 600 bytes, 99.9998% were indexed and no answer was wrong. With 4 million of 200 bytes, 92% were after 4 minutes, at 1.91x. |

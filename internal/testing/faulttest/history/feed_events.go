@@ -15,7 +15,7 @@ const (
 
 // slideEvidence is what the writes prove about a slide during one page.
 type slideEvidence struct {
-	hasTiles, mayHaveTiles bool
+	hasTiles, mayHaveTiles, hasMarkerDelete bool
 	// completionCall and changeCall are the last calls of an acknowledged put of the marker, and of any other change.
 	completionCall, changeCall time.Duration
 	// markerEnd is the last return of a put of the marker: whatever its outcome, it completes no change that is called later.
@@ -44,6 +44,7 @@ func (e *slideEvidence) addKey(writes, changes []*Operation, isMarker bool, page
 		}
 	}
 	e.hasTiles, e.mayHaveTiles = e.hasTiles || acknowledgedCalls[1] > returns[0], e.mayHaveTiles || returns[1] > 0 && acknowledgedCalls[0] <= returns[1]
+	e.hasMarkerDelete = e.hasMarkerDelete || isMarker && returns[0] > 0
 	for _, change := range changes {
 		if change.Return < page.Call && (!isMarker || change.Kind != Put) {
 			e.changeCall = max(e.changeCall, change.Call)
@@ -84,7 +85,8 @@ func (c *feedChecker) checkEvents(pageIndex int) (violations []Violation) {
 			state = "is complete"
 		case known.hasTiles && event == "deleted" && getSlide(slide) == slide:
 			state = "has tiles"
-		case mayBePurged && !known.hasTiles:
+		// A nested slide that was deleted and purged has ended, so later tiles of its directory give it no event before the next marker.
+		case mayBePurged && (!known.hasTiles || getSlide(slide) != slide && known.hasMarkerDelete):
 		case (known.markerEnd == 0 || known.changeCall > max(known.markerEnd, openedAt)) && event == "completed":
 			state = "is not complete"
 		case !known.mayHaveTiles && event != "deleted":
