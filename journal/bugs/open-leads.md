@@ -280,3 +280,31 @@ Nobody attacked what came later: checkpoints without the catalog (a stored form 
 - 13% of an ingest's requests are sent twice, after a stale fence. At the start of 600 nodes, 2,780 snapshots were installed.
 - All heartbeats reach one node, and each `status` commits all counters.
 - Not tried: growth past 48 nodes with faults while the control group moves, and wrong clocks with paced rounds.
+
+## After the third check of level 4
+
+Seven testers (models) ran the product or attacked its fixes. The tables `rows-*.md` have the state of each known bug of 35b706de.
+Nobody attacked the fixes of the last finds: the failback's revocations, the attempts of equal calls, the diverged follower that keeps its state, wider holds, the cold start's epoch, and the feed's backlog.
+
+**Seen, and not repeated:**
+
+- A retry without an ID during a gateway's stop, and a 404 for a self-copy that was applied. Each violated one history, and may come from the checker.
+- A restore reported 93 retained tiles of 35b706de as `unknown` after a salvage.
+- A copied hold denied the follower's copies after a forced recovery of the backup.
+- A tile under two holds was still restorable after a restart of all nodes, where it was not without one.
+
+**Seen, and not fixed:**
+
+- Markers and creations of uploads pass the refusal of a full cluster, and filled its disks to 100%. It recovered after deletes.
+- After a gateway's crash, repeated equal calls of rclone and curl fail (7 and 9 of 12). That is the cost of their protection.
+- A Go upload over 40 Mbit/s sent 1.9 times its payload, as on 35b706de.
+- `TestStallsDoNotMultiplyAttempts` exceeds its limits with seeds 7 and 15. `TestRandomRecoveries` can require a tile although it has made the checkpoints fail.
+- On 50 machines, [one run of three](../measurements/fleet-level-4.md) had a stall of 31 s.
+
+**From reading:**
+
+- A feed reader with a prefix can share the slot of those that catch up. With `changes --event`, the hourly repeat can print a stale line. A socket as its output gets no protection of the cursor.
+- The expiry of indexed `.dzi` files may not end their images' completions.
+- The limits of concurrent restores, prefix deletes and JSON calls on a node are estimates.
+
+**Not run:** wrong clocks on processes, Lightning by a tester, the CRT client, `haproxy.cfg` with lost responses, the rotation of secrets, and restores over an audit log of gigabytes.

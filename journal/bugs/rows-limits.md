@@ -14,17 +14,17 @@ The rows are those of the list of known bugs at 35b706de. "Earlier" means that t
 | O24: outboxes fill the SSDs | Fixed | [Fix](overload/feed-queues-have-no-bound.md) |
 | O25: flat keys fill the feed, through one shard | Fixed for flat keys. A directory for each tile still fills it. Several logs were not tried. | [Fix](overload/feed-queues-have-no-bound.md) |
 | F4 and O32: wrong `status` | Fixed earlier | [Late reports](cluster/status-misjudges-late-reports.md), [redundancy](cluster/survivable-failures-overstated.md) |
-| P12: stalls in an expiry wave | Not tried here | [Earlier runs](../decisions/overload.md) |
+| P12: stalls in an expiry wave | Not repeated at the reported load, in three runs of each build | [Runs](../measurements/limits-level-4.md) |
 | Puts to an indexed flat directory; no split | It splits now. A sudden overload above a million keys still stalls. | [Fix and runs](space/indexed-flat-directory-stalls-puts.md) |
 | O27 and X35: changes under an undelete period are refused as full | A limit | Below |
 | HAProxy stalls | Fixed earlier | [Fix](gateway/haproxy-files-stall.md) |
 | Untraced: a stall of 1 s at five times the peak share | Not tried | |
-| Untraced: 2.2 GB nodes | Fixed by d772aca7 | |
+| Untraced: 2.2 GB nodes | Fixed; that this was their cause is inferred | [Fix](cluster/heap-never-collected.md) |
 | Untraced: O26, a repair among 250 shards | Not repeated | Below |
 | Untraced: a restart of 11.3 s | Fixed earlier: 5.5 to 6.3 s | [Measurements](../decisions/segment-table.md) |
 | Untraced: a repair with 128 MiB journals | Not repeated | Below |
 | Untraced: raw devices after wiped SSDs | Not tried | |
-| Never run: S5 and S3 | Not tried here | |
+| Never run: S5 and S3 | S5 is timed with 3.5 GB. S3's index of 94 GB has not run: the disk has 80 GB free. | [Run](../measurements/limits-level-4.md) |
 | X36 and X41: full journals | Fixed, with a proof for the rest | [Fix](cluster/blocked-entry-with-voters-down.md) |
 | Uploads stall for a hung disk | Fixed | [Fix](devices/upload-waits-for-hung-disk.md) |
 | A split's handoff without a control quorum | Not tried | [What it needs](cluster/split-without-control-group.md) |
