@@ -28,15 +28,21 @@ type backlog struct {
 	coalescedSize int
 }
 
-// measureBacklog reads only the new records, unless some were published since its last call.
+// measureBacklog reads only the new records, unless some were published since its last call. It also reports their
+// changes of images' parts, because a failing publication reads only the first maxBatchBytes.
 func (p *Publisher) measureBacklog() error {
 	measured := p.backlog
 	if publishedIndex := p.publishedIndex.Load(); publishedIndex != measured.publishedIndex {
 		measured.publishedIndex, measured.lastIndex, measured.size = publishedIndex, publishedIndex, 0
 	}
 	lastIndex := max(p.outbox.GetLastIndex(), measured.lastIndex)
-	_, err := p.outbox.VisitChanges(measured.lastIndex+1, lastIndex, math.MaxInt, func(change tileindex.Change) { measured.size += len(change.Key) })
+	var unpublished batch
+	_, err := p.outbox.VisitChanges(measured.lastIndex+1, lastIndex, math.MaxInt, func(change tileindex.Change) {
+		measured.size += len(change.Key)
+		unpublished.addImageChanges(change)
+	})
 	if err == nil {
+		p.images.addChanges(unpublished.changedImages)
 		measured.lastIndex, measured.coalescedSize = lastIndex, min(measured.coalescedSize, measured.size)
 		p.backlog = measured
 	}

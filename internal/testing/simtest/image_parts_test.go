@@ -2,11 +2,13 @@ package simtest
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/node"
 	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
@@ -139,6 +141,27 @@ func TestChangeOfAPartEndsACompletionAfterACrash(t *testing.T) {
 		image.requireCompletion(false, "the delete of the descriptor")
 		r.Require(image.putTile(background, image.getMarker()))
 		image.requireCompletion(true, "another marker")
+	})
+}
+
+func TestChangeOfAPartEndsACompletionBehindUnpublishedChanges(t *testing.T) {
+	t.Parallel()
+	var isDown bool
+	configure := func(config *node.Config) { config.Server = logOutageServer{config.Server, &isDown} }
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: configure}, func(r *trial) {
+		r.Require(r.observer.client.CreateBucket(background, scratchBucket))
+		startFeedReader(r.Cluster, r.observer.client, client.ChangeOptions{})
+		image := r.createImage("S_files/", "S.dzi", 3)
+		r.Sleep(imagePartDelay)
+		isDown = true
+		// These keys exceed the 4 MiB of one publication, and are too few for a coalescing.
+		for range 6 {
+			r.putFormattedKeys("flat/"+strings.Repeat("k", 900)+"%x", 1000)
+		}
+		image.requireCompletion(true, "changes of other slides")
+		r.Require(r.observer.client.Delete(background, scratchBucket, "S.dzi"))
+		r.Sleep(imagePartDelay)
+		image.requireCompletion(false, "the delete of the descriptor")
 	})
 }
 
