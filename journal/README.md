@@ -378,6 +378,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`upload` accepted an IIIF pyramid without a tiny edge tile, and a cut ImageJ TIFF](bugs/completion/iiif-edge-tile-and-imagej-stack.md)
 - [An image stayed `completed` after its descriptor or a named level had changed](bugs/completion/image-stays-complete-after-a-part-changes.md)
 - [A changed image stayed complete while the feed's shard was down](bugs/completion/image-stays-complete-behind-a-backlog.md)
+- [While the feed's shard was down, only about 25 changed images a second became incomplete](bugs/completion/images-end-slowly-while-the-feed-is-down.md)
 - [A marker completed a later change, or was acknowledged before its slide was complete](bugs/completion/marker-completed-a-later-change.md)
 - [Numbered directories were completed together, or lost their markers](bugs/completion/numbered-siblings-completed-together.md)
 - [`upload` completes a partial copy that is a valid slide by itself](bugs/completion/partial-copy-is-a-valid-slide.md)

@@ -161,5 +161,9 @@ func (p *Publisher) CompletePart(request *tileindex.PartCompletion) (none struct
 	if isEnded, err := p.slides.isEndedBy(request); isEnded || err != nil {
 		return none, cmp.Or[error](err, codec.ErrWrongShard)
 	}
+	// A wait for another timeout would delay the caller's other images. The first successful publication includes this change.
+	if p.isFailing.Load() {
+		return none, nil
+	}
 	return none, p.publishOutbox()
 }

@@ -42,6 +42,8 @@ type Publisher struct {
 	publishedIndex, releasedIndex atomic.Uint64
 	// reportedAsOf is the argument of the last successful ReportImageChanges.
 	reportedAsOf atomic.Int64
+	// isFailing means that the last publication has failed.
+	isFailing atomic.Bool
 
 	// lock is held during a publication or a coalescing, and guards publicationCount.
 	lock             *sched.Semaphore
@@ -170,8 +172,11 @@ func (p *Publisher) publishOutbox() error {
 			p.images.addChanges(pending.changedImages)
 			err = p.publishBatch(&pending)
 		}
-		if err != nil {
+		if wasFailing := p.isFailing.Swap(err != nil); err != nil {
 			return err
+		} else if wasFailing {
+			// CompletePart has not waited for the publication of its changes since the failure.
+			lastIndex = p.outbox.GetLastIndex()
 		}
 		p.publishedIndex.Store(index)
 	}

@@ -1,16 +1,20 @@
 package simtest
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/node"
 	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/rpc"
 )
 
 // These tests show that a change of the descriptor or of a named directory ends the completion of an image.
@@ -162,6 +166,54 @@ func TestChangeOfAPartEndsACompletionBehindUnpublishedChanges(t *testing.T) {
 		r.Require(r.observer.client.Delete(background, scratchBucket, "S.dzi"))
 		r.Sleep(imagePartDelay)
 		image.requireCompletion(false, "the delete of the descriptor")
+	})
+}
+
+// logTimeoutServer answers the appends to the change log only after their timeout while *isDown.
+type logTimeoutServer struct {
+	rpc.Server
+	scheduler sched.Scheduler
+	isDown    *bool
+}
+
+func (s logTimeoutServer) Handle(method rpc.Method, handler rpc.Handler) {
+	s.Server.Handle(method, func(request rpc.Request) ([][]byte, error) {
+		if method == rpc.MethodAppendChanges && *s.isDown {
+			s.scheduler.NewSignal().Wait(background, 4*time.Second)
+			return nil, context.DeadlineExceeded
+		}
+		return handler(request)
+	})
+}
+
+func TestChangesOfManyPartsEndTheCompletionsWhileTheChangeLogIsDown(t *testing.T) {
+	t.Parallel()
+	var isDown bool
+	configure := func(config *node.Config) { config.Server = logTimeoutServer{config.Server, config.Scheduler, &isDown} }
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: configure}, func(r *trial) {
+		store := r.observer.client
+		r.Require(store.CreateBucket(background, scratchBucket))
+		startFeedReader(r.Cluster, store, client.ChangeOptions{})
+		var images []string
+		for index := range 600 {
+			images = append(images, fmt.Sprint("study/", index, "_files/"))
+			r.Require(getError(store.Put(background, scratchBucket, r.newTile(images[index]+"0/0", 20))))
+			r.Require(getError(store.Put(background, scratchBucket, client.Tile{Key: images[index] + tile.CompletionMarker})))
+		}
+		requireCompleteCount := func(expected int) {
+			r.Sleep(2 * imagePartDelay)
+			states, err := store.ReadSlideStates(background, scratchBucket, images)
+			r.Require(err)
+			if count := len(slices.DeleteFunc(states, func(state client.SlideState) bool { return !state.IsComplete })); count != expected {
+				r.Fatalf("%d images are complete, expected %d", count, expected)
+			}
+		}
+		requireCompleteCount(len(images))
+		isDown = true
+		for index := range images {
+			r.Require(getError(store.Put(background, scratchBucket, r.newTile(fmt.Sprint("study/", index, ".dzi"), 20))))
+		}
+		requireCompleteCount(0)
 	})
 }
 
