@@ -709,6 +709,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A restore completed a slide that another writer had changed meanwhile](bugs/restore/restore-completed-a-concurrent-write.md)
 - [A restore completed an image while the change of its part was unpublished](bugs/restore/restore-precedes-report-of-a-part.md)
 - [Retained tiles outlasted their period](bugs/restore/retained-tiles-outlast-their-period.md)
+- [A restore left an image incomplete that had been uploaded twice](bugs/restore/second-marker-has-no-period.md)
 - [A second restore left a slide incomplete](bugs/restore/second-restore-left-a-slide-incomplete.md)
 - [Three wrong clocks misdate changes (open; no fix is possible)](bugs/restore/three-wrong-clocks.md)
 - [Two wrong clocks misdated changes](bugs/restore/two-wrong-clocks.md)

@@ -290,12 +290,14 @@ Nobody attacked the fixes of the last finds: the failback's revocations, the att
 
 - A retry without an ID during a gateway's stop, and a 404 for a self-copy that was applied. Each violated one history, and may come from the checker.
 - A restore reported 93 retained tiles of 35b706de as `unknown` after a salvage.
+- After the loss of all SSDs of a shard, 24 unchanged tiles were lost. They were probably still staged, which was not verified.
 - A copied hold denied the follower's copies after a forced recovery of the backup.
 - A tile under two holds was still restorable after a restart of all nodes, where it was not without one.
 
 **Seen, and not fixed:**
 
 - Markers and creations of uploads pass the refusal of a full cluster, and filled its disks to 100%. It recovered after deletes.
+- Restores double the checkpoints and bypass their reserve; a cluster reached 100% that way, and recovered.
 - After a gateway's crash, repeated equal calls of rclone and curl fail (7 and 9 of 12). That is the cost of their protection.
 - A Go upload over 40 Mbit/s sent 1.9 times its payload, as on 35b706de.
 - `TestStallsDoNotMultiplyAttempts` exceeds its limits with seeds 7 and 15. `TestRandomRecoveries` can require a tile although it has made the checkpoints fail.
@@ -304,6 +306,8 @@ Nobody attacked the fixes of the last finds: the failback's revocations, the att
 **From reading:**
 
 - A feed reader with a prefix can share the slot of those that catch up. With `changes --event`, the hourly repeat can print a stale line. A socket as its output gets no protection of the cursor.
+- A synced read of the feed can miss an image's `changed` event until the next publication, if its marker's shard fails one [during that round](completion/images-end-slowly-while-the-feed-is-down.md).
+- A reader that compares only names keeps the old keys of a slide that an outage has folded into `purged`, and that was then written again.
 - The expiry of indexed `.dzi` files may not end their images' completions.
 - The limits of concurrent restores, prefix deletes and JSON calls on a node are estimates.
 

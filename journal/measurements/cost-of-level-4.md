@@ -36,3 +36,20 @@ The host withheld much processor time: 17, 127 and 91 s in the runs of 35b706de,
 | `native`, batch puts a second | 115,138; 167,609; 113,589 | 186,912; 161,257; 137,893 |
 | `native`, uploaded tiles a second | 157,186; 293,456; 232,718 | 247,487; 312,230; 270,803 |
 | `native`, batch gets a second | 372,854; 357,413; 292,106 | 370,283; 403,160; 312,016 |
+
+## After the third check
+
+`bench_run`, 315f4a3b against 35b706de, alternately, `targets.sh t1 t2 c1 l1`. The host withheld 546 s of processor time from the first run of 35b706de, and 137 s from the first of 315f4a3b; the others lost at most 37 s.
+
+| | 35b706de | 315f4a3b |
+|---|---|---|
+| T1, PUT a second | 18,829; 39,241; 43,458 | 37,947; 41,895; 45,455 |
+| T1, GET a second | 42,126; 106,077; 131,166 | 107,826; 120,541; 131,468 |
+| T2, PUT a second | 1,844; 2,566; 2,614 | 2,462; 2,702; 2,794 |
+| T2, GET a second | 3,486; 5,526; 5,594 | 5,676; 5,886; 5,548 |
+| C1, µs | 899; 673; 652 | 758; 711; 707 |
+| L1, worst write p99 of 5 s, ms | 3,850; 25; 22 | 48; 30; 22 |
+| L1, put p50, ms | 9.4; 6.9; 6.2 | 9.6; 7.5; 6.8 |
+| L1, full redundancy after the loss, s | 30; 31; 23 | 43; 27; 23 |
+
+T1 and T2 are no worse. In the two undisturbed pairs, C1 is 6 to 8% higher, and a put takes 0.6 ms longer. Neither build met L1's 20 ms in any run, and neither refused a request.

@@ -58,7 +58,8 @@ func (s *Slide) endPeriod(changedAt int64) {
 	case count == 0 || changedAt < history.Periods[count-1].End-maxDateRegression:
 		*history = CompletionHistory{Start: min(s.getStateStart(), changedAt), Periods: []CompletionPeriod{ended}}
 	case changedAt <= history.Periods[count-1].End:
-	case history.Periods[count-1].IsComplete == ended.IsComplete:
+	// A further marker starts its own period, so that excludeChanges does not end it with an earlier change of a part.
+	case history.Periods[count-1].IsComplete == ended.IsComplete && (!ended.IsComplete || s.Completion.Time < history.Periods[count-1].End-ImagePartMargin):
 		history.Periods = append(history.Periods[:count-1:count-1], ended)
 	case count == maxCompletionPeriodCount:
 		*history = CompletionHistory{Start: history.Periods[0].End, Periods: append(history.Periods[1:count:count], ended)}
