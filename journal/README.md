@@ -573,6 +573,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An epoch without batches never ended](bugs/python/empty-epoch-never-ends.md)
 - [The example job stopped permanently at a valid OME-Zarr store](bugs/python/example-stops-at-ome-zarr.md)
 - [A Zarr assignment that had raised undid a later write](bugs/python/failed-zarr-call-keeps-writing.md)
+- [A child that was forked just after a batch call hung](bugs/python/fork-inherits-openssl-lock.md)
 - [The Lightning callback broke trainers without a TileLoader](bugs/python/lightning-callback-breaks-other-trainers.md)
 - [Beside a loader without a length, Lightning dropped one batch in each epoch](bugs/python/lightning-drops-batch.md)
 - [`Tuner.lr_find` advanced a `TileLoader`](bugs/python/lightning-lr-find-advances-loader.md)

@@ -193,6 +193,7 @@ Not done:
 
 A CI run of 2d407968 hung for 90 minutes, in a step that its output did not name: one of the Python, module, client, browser or deployment tests.
 17 further Python runs and 18 runs of module, client and deployment steps did not repeat it. Steps now have a timeout, and a hung Python test prints its stacks.
+Those later showed [a hang after a fork](python/fork-inherits-openssl-lock.md), which fits.
 
 ## Closed
 

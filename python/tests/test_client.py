@@ -1,9 +1,11 @@
+import ctypes
 import hashlib
 import multiprocessing
 import os
 import pickle
 import random
 import signal
+import threading
 import time
 from collections.abc import Iterator
 from typing import cast
@@ -14,6 +16,7 @@ from conftest import Cluster, generate_slide
 
 from stripeseal import Client, NotFoundError, RequestError, UnavailableError
 from stripeseal._archive import parse_archive
+from stripeseal._concurrency import map_ordered
 from stripeseal._errors import RetryableError
 from stripeseal._transport import Request
 
@@ -126,6 +129,22 @@ def test_forked_processes_share_no_connection(cluster: Cluster) -> None:
     for child in children:
         child.join()
         assert child.exitcode == 0
+
+
+def test_fork_waits_until_the_threads_of_a_call_have_exited() -> None:
+    # The destructor of this thread-local value sleeps, where that of OpenSSL holds a lock.
+    libc, key = ctypes.CDLL(None), ctypes.c_uint()
+    assert libc.pthread_key_create(ctypes.byref(key), libc.usleep) == 0
+
+    def delay_exit(microseconds: int) -> int:
+        assert libc.pthread_setspecific(key, ctypes.c_void_p(microseconds)) == 0
+        return threading.get_native_id()
+
+    (thread_id,) = map_ordered(delay_exit, [200_000], 1)
+    child = multiprocessing.get_context("fork").Process(target=int)
+    child.start()
+    assert str(thread_id) not in os.listdir("/proc/self/task")
+    child.join()
 
 
 def test_calls_continue_while_nodes_fail(disposable_cluster: Cluster) -> None:

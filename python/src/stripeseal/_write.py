@@ -3,12 +3,13 @@
 import re
 import secrets
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass, replace
 
 from urllib3 import BaseHTTPResponse
 
 from stripeseal._cancellation import Cancellation
+from stripeseal._concurrency import run_executor
 from stripeseal._errors import (
     CancelledWriteError,
     NotFoundError,
@@ -77,7 +78,7 @@ def send_writes(transport: Transport, writes: Iterable[Write], concurrency: int,
     """Run send_single_write concurrently until one fails. `cancellation` is that of all the mutations."""
     futures: list[Future[int]] = []
     running: set[Future[int]] = set()
-    with ThreadPoolExecutor(concurrency, thread_name_prefix="stripeseal") as executor:
+    with run_executor(concurrency) as executor:
         try:
             for write in writes:
                 done, running = wait(running, None if len(running) == concurrency else 0, FIRST_COMPLETED)
