@@ -813,6 +813,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A proxy's copy of a CopyObject, or of an unsigned put, undid a later write](bugs/write-ordering/copy-with-other-content.md)
 - [A create-only put over an existing key was acknowledged](bugs/write-ordering/create-only-put-is-superseded.md)
 - [A denied prefix delete made other callers' puts fail](bugs/write-ordering/denied-prefix-delete-blocks-puts.md)
+- [A retry undid a later put after another caller's equal call](bugs/write-ordering/equal-call-uses-up-refusals.md)
 - [A PUT was acknowledged and dropped in a failover (A1)](bugs/write-ordering/failover-loses-put.md)
 - [Writes of forked pyarrow workers were acknowledged without effect](bugs/write-ordering/forked-invocation-ids.md)
 - [A proxy's copy was applied twice if its first result was already summarized](bugs/write-ordering/fresh-copy-after-summary.md)
