@@ -703,8 +703,10 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`restore --list` offered times at which a restore deleted the slide](bugs/restore/listed-times-precede-the-slide.md)
 - [`live_bytes` was negative after the period was set to 0](bugs/restore/negative-live-bytes.md)
 - [An outage was taken for a loss of tiles' details](bugs/restore/outage-taken-for-a-loss.md)
+- [A partly overlapping legal hold forgot the restorable time of a released one](bugs/restore/overlapping-hold-forgets-restorable-time.md)
 - [`delete` removed a part of a slide at the end of its retention](bugs/restore/partial-delete-at-the-end-of-a-retention.md)
 - [Content that was overwritten before a legal hold could never be restored](bugs/restore/release-frees-overwritten-content.md)
+- [A restore after a release and a purge deleted live tiles](bugs/restore/released-hold-drops-the-limit-of-a-purge.md)
 - [A restore deleted a tile after a purge or a salvage at level 3](bugs/restore/restore-after-a-purge-at-level-3.md)
 - [After a purge, a restore deleted tiles that had existed](bugs/restore/restore-after-a-purge.md)
 - [A restore completed a slide that another writer had changed meanwhile](bugs/restore/restore-completed-a-concurrent-write.md)

@@ -30,19 +30,27 @@ type LegalHold struct {
 	RestorableFrom int64 `json:"restorable_from,omitempty"`
 	// ReleasedAt is 0 for a hold in force. Otherwise it is the Unix milliseconds from which the undelete period of the hold's versions
 	// runs again. Such a record only keeps versions. It needs Level4.
+	// One without a Name is a remainder of LegalHolds.PlanExpiry. Unless IsPartial, its Prefix is a single key.
 	ReleasedAt int64 `json:"released_at,omitempty"`
 }
 
 // Expand returns the held keys as single keys and key prefixes.
 func (h *LegalHold) Expand() (keys, prefixes []string) {
+	if h.ReleasedAt != 0 && h.Name == "" && !h.IsPartial {
+		return []string{h.Prefix}, nil
+	}
 	return tile.Selection{Prefix: h.Prefix, IsPartial: h.IsPartial}.Expand()
+}
+
+func (h *LegalHold) listSpans() []heldSpan {
+	keys, prefixes := h.Expand()
+	return newSpans(keys, prefixes, h)
 }
 
 // Overlaps reports whether the hold has one of keys, or a key that starts with one of prefixes.
 func (h *LegalHold) Overlaps(keys, prefixes []string) bool {
 	others := newSpans(keys, prefixes, nil)
-	heldKeys, heldPrefixes := h.Expand()
-	return slices.ContainsFunc(newSpans(heldKeys, heldPrefixes, h), func(held heldSpan) bool {
+	return slices.ContainsFunc(h.listSpans(), func(held heldSpan) bool {
 		return slices.ContainsFunc(others, func(other heldSpan) bool { return held.contains(other.start) || other.contains(held.start) })
 	})
 }
@@ -82,6 +90,11 @@ func (s *heldSpan) contains(key string) bool {
 	return key == s.start || s.isPrefix && strings.HasPrefix(key, s.start)
 }
 
+// covers reports whether s has every key of other.
+func (s *heldSpan) covers(other heldSpan) bool {
+	return s.contains(other.start) && (s.isPrefix || !other.isPrefix)
+}
+
 // LegalHolds is an immutable set of holds. The methods of nil are those of the empty set.
 type LegalHolds struct {
 	version uint64
@@ -110,8 +123,7 @@ func indexHolds(version uint64, holds []LegalHold) *LegalHolds {
 	spans := map[string][]heldSpan{}
 	for index := range holds {
 		hold := &holds[index]
-		keys, prefixes := hold.Expand()
-		spans[hold.Bucket] = append(spans[hold.Bucket], newSpans(keys, prefixes, hold)...)
+		spans[hold.Bucket] = append(spans[hold.Bucket], hold.listSpans()...)
 	}
 	for bucket, all := range spans {
 		slices.SortStableFunc(all, func(a, b heldSpan) int { return cmp.Compare(a.start, b.start) })

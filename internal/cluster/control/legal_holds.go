@@ -50,25 +50,34 @@ func validateLegalHold(hold clustermap.LegalHold) error {
 	return nil
 }
 
+// holdChanges has the new holds of pages, by the index of the page.
+type holdChanges map[int][]clustermap.LegalHold
+
+// findHold returns the index of the page of hold, and its position there. It first copies that page from current if c lacks it.
+func (c holdChanges) findHold(current *state, hold clustermap.LegalHold) (index, position int, exists bool) {
+	index = clustermap.GetBucketPage(hold.Bucket + "/" + hold.Prefix)
+	if _, isCopied := c[index]; !isCopied {
+		c[index] = slices.Clone(current.getBucketPage(index).LegalHolds.Holds)
+	}
+	position, exists = slices.BinarySearchFunc(c[index], hold, clustermap.CompareLegalHolds)
+	return index, position, exists
+}
+
 // planLegalHolds sets or releases the holds of request. Setting an existing hold keeps its record.
 func planLegalHolds(current *state, request *protocol.BucketRequest, now time.Time) (*delta, error) {
 	if count := len(request.LegalHolds); count == 0 || count > protocol.MaxChangedLegalHoldCount {
 		return nil, newInvalidError("the request has %d legal holds, expected 1 to %d", count, protocol.MaxChangedLegalHoldCount)
 	}
-	changed := map[int][]clustermap.LegalHold{}
+	changed := holdChanges{}
 	for _, hold := range request.LegalHolds {
 		if err := validateLegalHold(hold); err != nil {
 			return nil, err
 		}
 		hold.Bucket, hold.SetAt, hold.Version = request.Name, now.UTC().Truncate(time.Second), current.newDelta().Version
 		hold.Name, hold.Reason = strings.TrimSpace(hold.Name), strings.TrimSpace(hold.Reason)
-		hold.RestorableFrom = findRestorableFrom(current, &hold, now)
-		index := clustermap.GetBucketPage(hold.Bucket + "/" + hold.Prefix)
-		holds, isCopied := changed[index]
-		if !isCopied {
-			holds = slices.Clone(current.getBucketPage(index).LegalHolds.Holds)
-		}
-		position, exists := slices.BinarySearchFunc(holds, hold, clustermap.CompareLegalHolds)
+		hold.RestorableFrom, hold.ReleasedAt = findRestorableFrom(current, &hold, now), 0
+		index, position, exists := changed.findHold(current, hold)
+		holds := changed[index]
 		switch isSet := request.Action == protocol.BucketSetLegalHolds; {
 		case isSet && !exists:
 			holds = slices.Insert(holds, position, hold)
@@ -92,63 +101,8 @@ func planLegalHolds(current *state, request *protocol.BucketRequest, now time.Ti
 	return planHoldPages(current, changed, request.Action == protocol.BucketSetLegalHolds)
 }
 
-// holdExpiryScan identifies the input of planReleasedHoldExpiry, which searches the wider holds only when that has changed.
-type holdExpiryScan struct {
-	version      uint64
-	expiredCount int
-}
-
-// planReleasedHoldExpiry removes the released holds of one page whose undelete period has ended, which lets their versions expire.
-// It keeps those that a wider hold needs.
-func (l *leader) planReleasedHoldExpiry(current *state) (command, error) {
-	if !current.LegalHolds.HasReleased() {
-		return command{}, nil
-	}
-	// After an error, only the holds of buckets without a period expire.
-	now, _ := l.group.agent.clock.ReadExpiryTime(0, 0)
-	isExpired := func(hold clustermap.LegalHold) bool {
-		policy := current.Buckets[hold.Bucket].Policy
-		return hold.ReleasedAt != 0 && !policy.IsRetained(hold.ReleasedAt, now.GetCutoff(policy.UndeletePeriod))
-	}
-	scan := holdExpiryScan{version: current.LegalHolds.GetVersion()}
-	for index := range current.bucketPages {
-		for _, hold := range current.bucketPages[index].LegalHolds.Holds {
-			if isExpired(hold) {
-				scan.expiredCount++
-			}
-		}
-	}
-	if scan == l.lastEmptyHoldScan {
-		return command{}, nil
-	}
-	isRemovable := func(hold clustermap.LegalHold) bool {
-		return isExpired(hold) && !current.LegalHolds.IsNeededByWiderHold(&hold, isExpired)
-	}
-	for index := range current.bucketPages {
-		if holds := current.bucketPages[index].LegalHolds.Holds; slices.ContainsFunc(holds, isRemovable) {
-			changes, err := planHoldPages(current, map[int][]clustermap.LegalHold{index: slices.DeleteFunc(slices.Clone(holds), isRemovable)}, false)
-			return command{Delta: changes}, err
-		}
-	}
-	l.lastEmptyHoldScan = scan
-	return command{}, nil
-}
-
-// findRestorableFrom returns the clustermap.LegalHold.RestorableFrom of a hold that is set at now.
-func findRestorableFrom(current *state, hold *clustermap.LegalHold, now time.Time) int64 {
-	policy := current.Buckets[hold.Bucket].Policy
-	if policy.UndeletePeriod == 0 || !current.HasLevel(clustermap.Level4) {
-		return 0
-	}
-	start := policy.GetRestorableStart(now).UnixMilli()
-	if heldStart, isHeld := current.LegalHolds.FindRestorableStart(hold.Bucket, tile.Selection{Prefix: hold.Prefix, IsPartial: hold.IsPartial}); isHeld {
-		start = min(start, heldStart)
-	}
-	return max(start, 1)
-}
-
 // planHoldPages replaces the holds of the pages in changed. isSet applies maxLegalHoldsSize.
-func planHoldPages(current *state, changed map[int][]clustermap.LegalHold, isSet bool) (*delta, error) {
+func planHoldPages(current *state, changed holdChanges, isSet bool) (*delta, error) {
 	// A client takes the buckets of a changed page from that page, so those of feature level 1 must move there.
 	changes, err := planBucketRecords(current, nil)
 	if err != nil {

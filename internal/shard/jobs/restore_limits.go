@@ -90,15 +90,15 @@ func (j *Set) LimitSalvagedTiles(records []*tileindex.Record) error {
 	return j.commitRestoreLimits(operation)
 }
 
-// removeRestoreLimits removes the limits that isNeeded rejects. It takes a bucket and the latest time of a limit.
-func (e *environment) removeRestoreLimits(isNeeded func(bucket string, latestAt int64) bool) error {
+// removeRestoreLimits removes the limits that isNeeded rejects. It takes a limit and its latest time.
+func (e *environment) removeRestoreLimits(isNeeded func(limit *state.RestoreLimit, latestAt int64) bool) error {
 	e.mayHaveRestoreLimits.Store(false)
 	limits, err := state.ListRestoreLimits(e.state)
 	if len(limits) > 0 || err != nil {
 		e.mayHaveRestoreLimits.Store(true)
 	}
 	limits = slices.DeleteFunc(limits, func(limit state.RestoreLimit) bool {
-		return isNeeded(limit.Bucket, max(limit.PurgedThrough, limit.UndatedThrough))
+		return isNeeded(&limit, max(limit.PurgedThrough, limit.UndatedThrough))
 	})
 	for batch := range slices.Chunk(limits, state.MaxChangedRestoreLimitCount) {
 		err = cmp.Or(err, e.commitRestoreLimits(&state.RestoreLimitsOperation{Removed: batch}))

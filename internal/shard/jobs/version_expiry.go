@@ -153,8 +153,9 @@ func (x *versionExpirer) advanceSweep(sweep *versionSweep) (err error) {
 			}
 		}
 		// A restore checks its time after it has read the limits, so their removal needs no lock.
-		if err := x.removeRestoreLimits(func(bucket string, latestAt int64) bool {
-			return x.isRetained(sweep, bucket, latestAt) || sweep.clusterMap.LegalHolds.KeepsRestoreLimit(bucket, latestAt)
+		if err := x.removeRestoreLimits(func(limit *state.RestoreLimit, latestAt int64) bool {
+			// The sweep's map may lack a release that has permitted the limit's purge.
+			return x.isRetained(sweep, limit.Bucket, latestAt) || x.term.Maps.GetMap().LegalHolds.KeepsRestoreLimit(limit.Bucket, latestAt, limit.PurgedThrough != 0)
 		}); err != nil {
 			return err
 		}

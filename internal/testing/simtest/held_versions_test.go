@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/testing/knownbug"
 )
 
 const heldUndeletePeriod = 30 * time.Second
@@ -130,13 +129,39 @@ func TestWiderHoldKeepsTheRestorableTimeOfAReleasedHold(t *testing.T) {
 }
 
 func TestOverlappingHoldKeepsTheRestorableTimeOfAReleasedHold(t *testing.T) {
-	knownbug.ExpectFailure(t, "the earliest time that the bucket's undelete period", func(t *testing.T) {
-		runWithUndeletePeriod(t, 1, heldUndeletePeriod, 0, func(h *slideHistory) {
-			overlapping := newLegalHold(h.name + "_")
-			overlapping.IsPartial = true
-			intact := h.replaceHold(overlapping)
-			h.Require(getError(h.sender.client.Restore(background, undeleteBucket, client.Selection{Prefix: h.name + "_files/"}, intact.takenAt)))
-		})
+	runWithUndeletePeriod(t, 1, heldUndeletePeriod, 0, func(h *slideHistory) {
+		overlapping := newLegalHold(h.name + "_")
+		overlapping.IsPartial = true
+		intact := h.replaceHold(overlapping)
+		h.tiles = maps.Clone(intact.tiles)
+		maps.DeleteFunc(h.tiles, func(key string, _ modelTile) bool { return !strings.HasPrefix(key, overlapping.Prefix) })
+		h.requireRetainedCount(int64(len(h.tiles)))
+		h.requireRefusedRestore(client.Selection{Prefix: h.name}, intact.takenAt)
+		h.Require(getError(h.sender.client.Restore(background, undeleteBucket, client.Selection{Prefix: h.name + "_files/"}, intact.takenAt)))
+		h.verifyTiles()
+	})
+}
+
+// The purge's limit has the time of the first restore, which is over a day after the hold was set and over a period before the purge.
+func TestRestoreAfterAReleaseAndAPurgeDeletesNoOverwrittenTile(t *testing.T) {
+	runWithUndeletePeriod(t, 1, heldUndeletePeriod, 0, func(h *slideHistory) {
+		owner, hold := h.sender.client, newLegalHold(h.name)
+		deletedKey := h.name + "_files/0/0"
+		h.putSmallTiles("", 20)
+		intact := h.getLastSnapshot()
+		h.putSmallTiles("", 20)
+		h.Require(errors.Join(owner.Delete(background, undeleteBucket, deletedKey), owner.SetLegalHolds(background, undeleteBucket, hold)))
+		h.restartWithClockOffset(2 * day)
+		h.confirmPrintedTime(true)
+		h.Require(getError(owner.Restore(background, undeleteBucket, client.Selection{Prefix: deletedKey}, intact.takenAt)))
+		h.waitBeyondThePeriod()
+		h.setUndeletePeriod(time.Hour)
+		h.Require(owner.ReleaseLegalHolds(background, undeleteBucket, hold))
+		h.Require(getError(owner.Purge(background, undeleteBucket, h.name)))
+		h.Sleep(h.GetStatus().Settings.ReclaimTime)
+		if counts, err := owner.Restore(background, undeleteBucket, client.Selection{Prefix: h.name}, intact.takenAt); err != nil || counts.DeletedCount > 0 || !counts.HasFailures() {
+			h.Fatalf("the restore has the counts %+v and the error %v, expected unknown keys and no delete", counts, err)
+		}
 	})
 }
 
