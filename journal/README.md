@@ -729,6 +729,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A drain stopped compaction for a turnover](bugs/space/drain-stops-reclaim.md)
 - [An early seal wrote only its first stripe](bugs/space/early-seal-writes-one-stripe.md)
 - [A large object was sealed whole before its condition failed](bugs/space/failed-condition-seals-object.md)
+- [A failed disk of five nodes gave "cluster is full"](bugs/space/failed-disk-reported-as-full.md)
 - [Small slides cost 2.15x on ext4 (F23)](bugs/space/file-system-amplification.md)
 - [The first wave of deletes took a small shard past 2.0x](bugs/space/first-wave-of-a-small-shard.md)
 - [The repair of a replaced disk did not finish in a full cluster](bugs/space/full-cluster-repair.md)
@@ -755,6 +756,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [After the replacement of a dead node, no rebalance restored rack redundancy](bugs/space/rebalance-keeps-stripes-too-wide-for-racks.md)
 - [A rebalance never ended if a destination's file system was full](bugs/space/rebalance-writes-to-a-full-file-system.md)
 - [Waves under 63% had no reclaim bound under load (K27)](bugs/space/reclaim-bound-under-load.md)
+- [Markers, new uploads and restores filled a full cluster to 100%](bugs/space/records-take-the-reserve.md)
 - [Full-cluster tests that failed with some schedules](bugs/space/repair-backoff-blocks-compaction.md)
 - [A repair never ended if its only spare nodes were full](bugs/space/repair-stalls-on-full-spares.md)
 - [Repair waited for a spare node whose file system was full](bugs/space/repair-waits-for-full-file-system.md)

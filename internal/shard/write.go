@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"unicode/utf8"
 
 	"stripeseal/internal/base/tile"
@@ -203,14 +202,6 @@ func validateWrite(request *protocol.WriteRequest, maxTileSize, maxBytes int) er
 	return nil
 }
 
-// addsOnlyRecords reports whether a client's write sets attributes, or puts an empty tile other than a marker.
-func addsOnlyRecords(write *state.WriteOperation) bool {
-	return !write.IsRestore() && !tile.IsInternalBucket(write.Bucket) && slices.ContainsFunc(write.Mutations, func(mutation protocol.Mutation) bool {
-		isEmptyPut := mutation.Kind == protocol.MutationPut && mutation.Info.Size == 0 && !tile.IsCompletionMarker(mutation.Key)
-		return isEmptyPut || mutation.Kind == protocol.MutationSetAttributes && len(mutation.Info.Attributes) > 0
-	})
-}
-
 // submitWrite commits a write, and stages the puts that have no placement.
 func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequencer.WritePrecondition) (result state.WriteResult, isDuplicate bool, err error) {
 	var payload [][]byte
@@ -231,10 +222,8 @@ func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequ
 		defer w.term.Index.Prefetch(precondition.Keys).Release()
 	}
 	deadline := w.term.Now() + sequencer.AdmissionTimeout
-	if len(payload) > 0 {
+	if err = w.jobs.Sealer.CheckRecordCapacity(write); err == nil && len(payload) > 0 {
 		err = w.jobs.Sealer.WaitForStagingCapacity(write.Bucket, deadline)
-	} else if addsOnlyRecords(write) {
-		err = w.jobs.Sealer.CheckRecordCapacity()
 	}
 	if err != nil {
 		return state.WriteResult{}, false, err

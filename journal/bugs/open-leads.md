@@ -258,7 +258,6 @@ Testers (models) attacked the fixes once. The fixes of their finds were not atta
 - The checks of MRXS and VSI ran only on synthetic files.
 - A cold start from outdated maps may [still reuse an epoch](access/cold-start-reuses-an-epoch.md) in two short races (read, not run). At level 2, a clock step during a shutdown still expires tiles.
 - `haproxy-affinity.cfg` reuses connections, which hides a lost response of a client without IDs.
-- On five nodes, failed disks give "cluster is full" in a nearly empty cluster.
 
 ## After the changes for speed
 
@@ -297,8 +296,6 @@ Nobody attacked the fixes of the last finds: the failback's revocations, the att
 
 **Seen, and not fixed:**
 
-- Markers and creations of uploads pass the refusal of a full cluster, and filled its disks to 100%. It recovered after deletes.
-- Restores double the checkpoints and bypass their reserve; a cluster reached 100% that way, and recovered.
 - After a gateway's crash, repeated equal calls of rclone and curl fail (7 and 9 of 12). That is the cost of their protection.
 - A Go upload over 40 Mbit/s sent 1.9 times its payload, as on 35b706de.
 - `TestStallsDoNotMultiplyAttempts` exceeds its limits with seeds 7 and 15. `TestRandomRecoveries` can require a tile although it has made the checkpoints fail.

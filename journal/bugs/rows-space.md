@@ -12,6 +12,8 @@ The rows are those of section 6 of the known bugs at 35b706de, and each exceptio
 | One large file in each slide: 2.14x (a lead) | Not reproduced | Seven processes wrote 1.67x to 1.71x with files of 1.2, 5 and 9 MB. `TestSlidesWithALargeFileStayWithinTheAmplificationLimit` |
 | K30: up to 6x from 85% full | 3.8x became 2.4x in a steady load. Proof for the rest, and a failed attempt. | [Entry](space/pressure-compacts-too-much.md) |
 | Versions keep a full cluster full | Fixed | [Entry](space/versions-take-the-reserve.md) |
+| Markers, new uploads and restores fill a full cluster | Fixed | [Entry](space/records-take-the-reserve.md) |
+| Five nodes: a failed disk gives "cluster is full" | Fixed | [Entry](space/failed-disk-reported-as-full.md) |
 | K30: puts refused at 82% | Not tried. It is a transient after a split, while the checkpoints' quota has both the parent's base and the children's. | [Trace](../decisions/space-rule.md). `TestRandomFullClusters` passes on seeds 1 to 100, and `TestFullClusterIsHealthyAfterARecoveryBesideAStaleSurvivor` on 1 to 48. |
 | A split's child stops reclaiming | Fixed earlier | [Entry](checkpoints/split-child-loses-its-earnings.md) |
 | Table rebuilds starve compaction and checkpoints | Fixed earlier | [Tables](space/listing-tables-bypass-the-budget.md), [lag](recovery/budget-starves-checkpoints.md) |

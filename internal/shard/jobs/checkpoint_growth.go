@@ -1,15 +1,9 @@
 package jobs
 
-import (
-	"errors"
+import "stripeseal/internal/cluster/clustermap"
 
-	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/storage/chunkstore"
-	"stripeseal/internal/storage/device"
-)
-
-// Records can grow without a seal: a delete under an undelete period expands an indexed tile, and attributes can be
-// replaced. The methods of this file keep that growth out of the space that a full cluster needs to free any.
+// Records can grow without a seal: a delete under an undelete period expands an indexed tile.
+// The methods of this file keep that growth out of the space that a full cluster needs to free any.
 // See journal/bugs/space/versions-take-the-reserve.md.
 
 // mayExpandOnDelete reports whether a delete can turn the shard's indexed tiles into records. The caller holds the
@@ -45,13 +39,4 @@ func (c *Checkpointer) planGrowth(clusterMap *clustermap.Map) (growth runGrowth)
 // frees, and may be much smaller once the versions have expired.
 func (g runGrowth) isDeferrable(storedBytes, replacedBytes int64) bool {
 	return storedBytes > replacedBytes+g.freedBytes && 2*g.versionBytes >= storedBytes
-}
-
-// CheckRecordCapacity refuses a write that enlarges the shard's checkpoints without staging anything, while the
-// capacity disks take no seal.
-func (s *Sealer) CheckRecordCapacity() error {
-	if _, err := s.term.Stripes.ChooseGeometry(device.CauseSeal); errors.Is(err, chunkstore.ErrFull) {
-		return s.explainSealFailure(err)
-	}
-	return nil
 }

@@ -164,7 +164,17 @@ func (s *Store) writeToAnyDisk(header Header, data []byte, write writeMethod, cl
 			return err
 		}
 	}
+	if errors.Is(refusal, ErrFull) && s.hasOnlyFailedDisks() {
+		return errNoDiskInService
+	}
 	return refusal
+}
+
+// errNoDiskInService replaces ErrFull, for which the shards would refuse puts.
+var errNoDiskInService = errors.New("the node has no capacity disk in service")
+
+func (s *Store) hasOnlyFailedDisks() bool {
+	return !slices.ContainsFunc(s.getDisks(), func(disk *capacityDisk) bool { return !disk.getStatus().IsOutOfService() })
 }
 
 // rankDisks orders the disks in service for a write: least busy, then with a freed slot to reuse,

@@ -36,6 +36,11 @@ func (s *store) ChooseGeometry(cause device.Cause) (segment.Geometry, error) {
 	if _, isPossible := segment.ChooseGeometry(countMembers(nodes), upCount); isPossible {
 		return segment.Geometry{}, fmt.Errorf("%w: %w", ErrTooFewNodes, chunkstore.ErrFull)
 	}
+	for index := range nodes {
+		if node := &nodes[index]; node.State == clustermap.NodeUp && !node.CanStoreChunks() {
+			return segment.Geometry{}, fmt.Errorf("%w: node %d has no capacity disk in service", ErrTooFewNodes, node.ID)
+		}
+	}
 	return segment.Geometry{}, ErrTooFewNodes
 }
 
