@@ -783,6 +783,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A backup drops or changes user metadata](bugs/transfer/backup-drops-metadata.md)
 - [Five ways in which `export` or `import` exited with 0 after an inexact copy](bugs/transfer/backup-is-not-exact.md)
 - [`import`, `export` and the follower give slides the wrong state](bugs/transfer/copies-get-wrong-slide-states.md)
+- [A copy completed an image whose descriptor or named levels differed](bugs/transfer/copies-ignore-image-parts.md)
 - [A repeated export failed after a key had changed between file and directory](bugs/transfer/export-blocked-by-empty-directory.md)
 - [Export and import on two machines change Content-Type (D19)](bugs/transfer/export-changes-content-type.md)
 - [A finished export is empty files after a power failure (D11)](bugs/transfer/export-is-not-synced.md)

@@ -30,6 +30,8 @@ var (
 type slideCopier interface {
 	// listSlide yields the source's tiles of slide, and maybe those of its subdirectories.
 	listSlide(ctx context.Context, slide string) iter.Seq2[[]s3client.Entry, error]
+	// listPartEntries yields the source's parts of the image slide, and maybe other tiles.
+	listPartEntries(ctx context.Context, slide string) iter.Seq2[[]s3client.Entry, error]
 	// copyRelatedKeys precedes the completion of slides. It copies their descriptors and named directories, or adds a failure.
 	copyRelatedKeys(ctx context.Context, slides []string) error
 	// copyAgain copies what differs in slides.
@@ -78,6 +80,9 @@ func (i *bucketImporter) readStates(ctx context.Context, slides []*markedSlide) 
 	for index, slide := range slides {
 		sourceNames[index], destinationNames[index] = slide.name, i.getDestinationName(slide.name)
 	}
+	if i.guard == nil && slices.ContainsFunc(sourceNames, func(slide string) bool { return mayHaveParts(slide, "") }) {
+		i.syncFeeds(ctx)
+	}
 	sources, sourceError := []client.SlideState(nil), errors.ErrUnsupported
 	if i.Source.IsStripeseal() {
 		sources, sourceError = readSlideStates(ctx, sourceSlides{i.Source}, "", sourceNames)
@@ -98,6 +103,15 @@ func (i *bucketImporter) readStates(ctx context.Context, slides []*markedSlide) 
 		}
 	}
 	return nil
+}
+
+// syncFeeds waits until the earlier changes of parts have ended the completions of their images in both stores. A follower
+// reads those ends from the feeds instead. The read of the states reports a store that is unavailable.
+func (i *bucketImporter) syncFeeds(ctx context.Context) {
+	if i.Source.IsStripeseal() {
+		_, _ = readFeedEnd(ctx, sourceSlides{i.Source}, i.SourceLocation)
+	}
+	_, _ = readFeedEnd(ctx, i.store, i.Destination)
 }
 
 // copyMarkers copies those of i.markers, the innermost slides first. No other copy may be running.
@@ -243,32 +257,46 @@ func (i *bucketImporter) verifySlides(ctx context.Context, copier slideCopier, s
 	return changing, nil
 }
 
-// isSlideEqual compares the keys and ETags of a slide, without its marker.
+// isSlideEqual compares the keys and ETags of a slide and of its parts, without its marker.
 func (i *bucketImporter) isSlideEqual(ctx context.Context, copier slideCopier, slide *markedSlide) (bool, error) {
-	var count int64
-	for entries, err := range copier.listSlide(ctx, slide.name) {
+	count, isStored, err := i.countStoredEntries(ctx, copier.listSlide(ctx, slide.name), slide.name, isTileOfSlide)
+	storedCount := slide.destination.TileCount
+	if isStored && storedCount == unknownTileCount {
+		storedCount, err = i.countStoredTiles(ctx, i.getDestinationName(slide.name))
+	}
+	if isEqual := err == nil && isStored && storedCount == count; !isEqual || !mayHaveParts(slide.name, i.SourceLocation.Prefix) {
+		return isEqual, err
+	}
+	if count, isStored, err = i.countStoredEntries(ctx, copier.listPartEntries(ctx, slide.name), slide.name, isPartOfImage); !isStored {
+		return false, err
+	}
+	err = visitStoredParts(ctx, i.store, i.Destination, i.SourceLocation.Prefix, slide.name, func(*client.Info) { count-- })
+	return err == nil && count == 0, err
+}
+
+// countStoredEntries counts the entries of listing that isSelected accepts. isStored means that the destination has them all.
+func (i *bucketImporter) countStoredEntries(
+	ctx context.Context, listing iter.Seq2[[]s3client.Entry, error], slide string, isSelected func(key, slide string) bool,
+) (count int64, isStored bool, err error) {
+	for entries, err := range listing {
 		if err != nil {
-			return false, err
+			return 0, false, err
 		}
-		entries = slices.DeleteFunc(entries, func(entry s3client.Entry) bool { return !isTileOfSlide(entry.Key, slide.name) })
+		entries = slices.DeleteFunc(entries, func(entry s3client.Entry) bool { return !isSelected(entry.Key, slide) })
 		relativeKeys := make([]string, len(entries))
 		for index, entry := range entries {
 			relativeKeys[index] = entry.Key[len(i.SourceLocation.Prefix):]
 		}
 		for index, stored := range i.headDestination(ctx, relativeKeys) {
 			if stored.Err != nil && !isTileError(stored.Err) {
-				return false, fmt.Errorf("look up %q in the destination: %w", i.Destination.Prefix+relativeKeys[index], stored.Err)
+				return 0, false, fmt.Errorf("look up %q in the destination: %w", i.Destination.Prefix+relativeKeys[index], stored.Err)
 			} else if stored.Err != nil || !hasContent(&stored.Info, entries[index]) && entries[index].ETag != "" {
-				return false, nil
+				return 0, false, nil
 			}
 		}
 		count += int64(len(entries))
 	}
-	if slide.destination.TileCount != unknownTileCount {
-		return slide.destination.TileCount == count, nil
-	}
-	storedCount, err := i.countStoredTiles(ctx, i.getDestinationName(slide.name))
-	return storedCount == count, err
+	return count, true, nil
 }
 
 // isTileOfSlide leaves out the marker of slide, and its named subdirectories.

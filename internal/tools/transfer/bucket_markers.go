@@ -60,34 +60,52 @@ func (i *bucketImporter) listSlide(ctx context.Context, slide string) iter.Seq2[
 	return i.Source.ListPages(ctx, slide, "")
 }
 
+// listPartEntries implements slideCopier.
+func (i *bucketImporter) listPartEntries(ctx context.Context, slide string) iter.Seq2[[]s3client.Entry, error] {
+	if isZarr(slide) {
+		return i.listSlide(ctx, slide)
+	}
+	return func(yield func([]s3client.Entry, error) bool) {
+		if keys, _ := findPartNames(slide, i.SourceLocation.Prefix); len(keys) > 0 {
+			if entry, err := i.Source.LookUpKey(ctx, keys[0]); err != nil {
+				yield(nil, err)
+			} else if entry != nil {
+				yield([]s3client.Entry{*entry}, nil)
+			}
+		}
+	}
+}
+
 // copyRelatedKeys implements slideCopier. Only a partition can lack them, and the process that has them may never run.
 func (i *bucketImporter) copyRelatedKeys(ctx context.Context, slides []string) error {
 	if i.Partition.Count <= 1 {
 		return nil
 	}
-	for _, slide := range slides {
-		descriptor, isDeepZoom := tile.GetDescriptorKey(slide)
-		if !isDeepZoom || !tile.Scope(i.SourceLocation.Prefix).Contains(descriptor) {
-			continue
-		}
-		entry, err := i.Source.LookUpKey(ctx, descriptor)
-		if entry != nil {
-			err = i.repeatPass(func() error { return i.copyEntries(ctx, []s3client.Entry{*entry}) })
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return i.copyAgain(ctx, slices.DeleteFunc(slides, func(slide string) bool { return !isZarr(slide) }))
+	return i.copyImageParts(ctx, slides)
+}
+
+// copyImageParts copies the descriptor of each Deep Zoom slide, and all of each Zarr.
+func (i *bucketImporter) copyImageParts(ctx context.Context, slides []string) error {
+	return i.copyListings(ctx, slides, i.listPartEntries, func(string, string) bool { return true })
 }
 
 // copyAgain implements slideCopier.
 func (i *bucketImporter) copyAgain(ctx context.Context, slides []string) error {
+	if err := i.copyImageParts(ctx, slides); err != nil {
+		return err
+	}
+	return i.copyListings(ctx, slices.DeleteFunc(slides, isZarr), i.listSlide, isTileOfSlide)
+}
+
+// copyListings copies the entries that list yields for each of slides, and that isSelected accepts, apart from markers.
+func (i *bucketImporter) copyListings(
+	ctx context.Context, slides []string, list func(context.Context, string) iter.Seq2[[]s3client.Entry, error], isSelected func(key, slide string) bool,
+) error {
 	listObjects := func(ctx context.Context) iter.Seq2[[]s3client.Entry, error] {
 		return func(yield func([]s3client.Entry, error) bool) {
 			for _, slide := range slides {
-				for entries, err := range i.listSlide(ctx, slide) {
-					if !yield(slices.DeleteFunc(entries, func(entry s3client.Entry) bool { return !isZarr(slide) && !isTileOfSlide(entry.Key, slide) }), err) {
+				for entries, err := range list(ctx, slide) {
+					if !yield(slices.DeleteFunc(entries, func(entry s3client.Entry) bool { return !isSelected(entry.Key, slide) }), err) {
 						return
 					}
 				}

@@ -23,7 +23,8 @@ type importedSlides struct {
 type tileCounts map[string]directoryCount
 
 type directoryCount struct {
-	tileCount int64
+	// partCount is the parts of an image, which tileCount leaves out.
+	tileCount, partCount int64
 	// hasObject means that the directory's own key, which ends in a slash, is among the tiles.
 	hasObject bool
 }
@@ -39,12 +40,20 @@ func (s *importedSlides) AddKey(prefix, key string) {
 func (c tileCounts) countKey(key string) {
 	directory, _ := path.Split(key)
 	if !tile.IsCompletionMarker(key) {
-		c[directory] = directoryCount{c[directory].tileCount + 1, c[directory].hasObject || key == directory}
+		c.addCounts(directory, directoryCount{tileCount: 1, hasObject: key == directory})
 	}
 	for tile.GetLocalityPrefix(directory) != directory {
 		directory, _ = path.Split(directory[:len(directory)-1])
-		c[directory] = directoryCount{c[directory].tileCount + 1, c[directory].hasObject}
+		c.addCounts(directory, directoryCount{tileCount: 1})
 	}
+	for _, image := range listImagesOfPart(key) {
+		c.addCounts(image, directoryCount{partCount: 1})
+	}
+}
+
+func (c tileCounts) addCounts(directory string, added directoryCount) {
+	sum := c[directory]
+	c[directory] = directoryCount{sum.tileCount + added.tileCount, sum.partCount + added.partCount, sum.hasObject || added.hasObject}
 }
 
 // checkCount follows the read of state. It accepts the directory objects that a mount or an S3 browser has added.
@@ -65,8 +74,17 @@ func (c tileCounts) checkCount(ctx context.Context, store Store, bucket, slide s
 	}
 	if otherCount != 0 {
 		return fmt.Errorf("the slide has %d stored tiles, but %d were imported", state.TileCount, c[slide].tileCount)
+	} else if !tile.IsZarrDirectory(slide) {
+		return nil
 	}
-	return nil
+	var partCount int64
+	err := visitStoredParts(ctx, store, Location{Bucket: bucket}, "", slide, func(*client.Info) { partCount++ })
+	if errors.Is(err, client.ErrDenied) {
+		return nil // A credential without the verb list can read only the state.
+	} else if err == nil && partCount != c[slide].partCount {
+		err = fmt.Errorf("the named directories of the slide have %d stored tiles, but %d were imported", partCount, c[slide].partCount)
+	}
+	return err
 }
 
 // ImportSlides is Import, and then completes the slides unless any file has failed, or a slide has other tiles than its files.
@@ -143,6 +161,7 @@ func (i *importer) verifyMarkers(ctx context.Context, slides []string) (files []
 	}
 	for index, slide := range slides {
 		file, count := i.markers.markers[slide], i.tileCounts[names[index]].tileCount
+		partCount := i.tileCounts[names[index]].partCount
 		var failure error
 		switch {
 		case i.markers.hasFailure(slide):
@@ -150,6 +169,8 @@ func (i *importer) verifyMarkers(ctx context.Context, slides []string) (files []
 		case file.isStaleMarker():
 		case file.record != nil && file.record.TileCount > count:
 			failure = fmt.Errorf("the slide was exported with %d tiles, but has %d files", file.record.TileCount, count)
+		case file.record != nil && file.record.ImagePartCount > partCount && mayHaveParts(names[index], i.destination.getDirectory().Prefix):
+			failure = fmt.Errorf("the slide was exported with %d files in its descriptor or named directories, but has %d", file.record.ImagePartCount, partCount)
 		case err == nil && states[index].TileCount != unknownTileCount:
 			failure, file.condition.IfSlideVersion = i.tileCounts.checkCount(ctx, i.store, i.destination.Bucket, names[index], states[index]), states[index].Version
 		}

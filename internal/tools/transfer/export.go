@@ -233,6 +233,9 @@ func (e *exporter) writeFiles(
 			record := newManifestRecord(batch.files[index], &result.Info, fileMD5s[index])
 			if record.CompletesNoSlide = e.isStale[key]; !record.CompletesNoSlide {
 				record.TileCount = e.tileCounts[key]
+				if slide, isMarker := tile.GetMarkedSlide(key); isMarker {
+					record.ImagePartCount = e.listedCounts[slide].partCount
+				}
 			}
 			records = append(records, record)
 			err = e.checkDuplicateFiles(key, batch.files[index])

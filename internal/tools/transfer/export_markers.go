@@ -30,7 +30,7 @@ type exportedMarker struct {
 }
 
 // readFeedEnd returns a page whose cursor follows every acknowledged change of source, unless a shard is unavailable.
-func readFeedEnd(ctx context.Context, store Store, source Location) (client.ChangePage, error) {
+func readFeedEnd(ctx context.Context, store SlideReader, source Location) (client.ChangePage, error) {
 	return store.ReadChanges(ctx, source.Bucket, client.ChangeOptions{Cursor: client.CursorNow, Prefix: source.Prefix, IsSynced: true})
 }
 
@@ -115,11 +115,36 @@ func (e *exporter) findStaleMarkers(ctx context.Context, slides []string, start 
 	mayHaveChanged, err := e.listChangedSlides(ctx, start)
 	for index := 0; err == nil && index < len(slides); index++ {
 		// The feed may repeat an earlier change.
-		if marker := slides[index] + tile.CompletionMarker; mayHaveChanged[slides[index]] && !e.isStale[marker] {
-			e.isStale[marker], err = e.differsFromFiles(ctx, slides[index], states[index])
+		slide, marker := slides[index], slides[index]+tile.CompletionMarker
+		descriptor, isDeepZoom := tile.GetDescriptorKey(slide)
+		if (mayHaveChanged[slide] || isDeepZoom && mayHaveChanged[tile.GetLocalityPrefix(descriptor)]) && !e.isStale[marker] {
+			e.isStale[marker], err = e.hasOtherParts(ctx, slide, states[index])
+		}
+		if err == nil && mayHaveChanged[slide] && !e.isStale[marker] {
+			e.isStale[marker], err = e.differsFromFiles(ctx, slide, states[index])
 		}
 	}
 	return err
+}
+
+// hasOtherParts is differsFromFiles for the parts of an image.
+func (e *exporter) hasOtherParts(ctx context.Context, slide string, state client.SlideState) (isDifferent bool, err error) {
+	if !mayHaveParts(slide, e.source.Prefix) {
+		return false, nil
+	}
+	var count int64
+	err = visitStoredParts(ctx, e.store, e.source, e.source.Prefix, slide, func(info *client.Info) {
+		count, isDifferent = count+1, isDifferent || !e.hasFileOf(info)
+	})
+	if err != nil || isDifferent || count != e.listedCounts[slide].partCount {
+		return true, err
+	}
+	return e.hasOtherState(ctx, slide, state)
+}
+
+func (e *exporter) hasOtherState(ctx context.Context, slide string, state client.SlideState) (bool, error) {
+	later, err := readSlideStates(ctx, e.store, e.source.Bucket, []string{slide})
+	return err != nil || later[0] != state, err
 }
 
 // differsFromFiles reports whether the files of slide may be other than its tiles in state.
@@ -136,8 +161,10 @@ func (e *exporter) differsFromFiles(ctx context.Context, slide string, state cli
 			}
 		}
 	}
-	later, err := readSlideStates(ctx, e.store, e.source.Bucket, []string{slide})
-	return err != nil || later[0] != state || count != e.listedCounts[slide].tileCount, err
+	if count != e.listedCounts[slide].tileCount {
+		return true, nil
+	}
+	return e.hasOtherState(ctx, slide, state)
 }
 
 // hasFileOf is false for an escaped file, and for a multipart object.
@@ -152,12 +179,15 @@ func (e *exporter) hasFileOf(info *client.Info) bool {
 	return err == nil && [md5.Size]byte(digest.Sum(nil)) == info.MD5
 }
 
+// listChangedSlides includes each Zarr around a changed named directory.
 func (e *exporter) listChangedSlides(ctx context.Context, start client.ChangePage) (map[string]bool, error) {
 	isChanged := map[string]bool{}
 	for options := (client.ChangeOptions{Cursor: start.Cursor, Prefix: e.source.Prefix, IsSynced: true}); ; {
 		page, err := e.store.ReadChanges(ctx, e.source.Bucket, options)
 		for _, change := range page.Changes {
-			isChanged[change.Slide] = true
+			for _, slide := range append(tile.ListOuterImages(change.Slide), change.Slide) {
+				isChanged[slide] = true
+			}
 		}
 		if options.Cursor = page.Cursor; err != nil || !page.HasMore {
 			return isChanged, err

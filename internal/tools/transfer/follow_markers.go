@@ -9,8 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"stripeseal/client"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/tools/s3client"
+	"stripeseal/internal/transport/protocol"
 )
 
 // This file makes a round the slideCopier of its last step.
@@ -30,7 +33,73 @@ func (r *round) listSlide(ctx context.Context, slide string) iter.Seq2[[]s3clien
 }
 
 func (r *round) copyAgain(ctx context.Context, slides []string) error {
-	return r.importer.repeatPass(func() error { return r.mirrorRanges(ctx, r.getSlideRanges(slides...), ignoreMarker) })
+	ranges := r.newRangeSet()
+	for _, slide := range slides {
+		ranges.addRange(slide, "", "")
+		if err := r.addStoredParts(ctx, slide, ranges); err != nil {
+			return err
+		}
+	}
+	if err := r.importer.repeatPass(func() error { return r.mirrorRanges(ctx, ranges.ranges, ignoreMarker) }); err != nil {
+		return err
+	}
+	return r.copyRelatedKeys(ctx, slides)
+}
+
+func (r *round) listPartEntries(ctx context.Context, slide string) iter.Seq2[[]s3client.Entry, error] {
+	parts, err := r.listParts(ctx, slide)
+	if err != nil {
+		return func(yield func([]s3client.Entry, error) bool) { yield(nil, err) }
+	}
+	return r.importer.listChangedObjects(ctx, parts, keySet{})
+}
+
+// addStoredParts adds the destination's parts of slide in this partition to ranges. It leaves the marker pending if another
+// partition has yet to delete a part, since no change of this partition follows that delete.
+func (r *round) addStoredParts(ctx context.Context, slide string, ranges *rangeSet) error {
+	localities, others := map[string]bool{}, r.newRangeSet()
+	err := visitStoredParts(ctx, r.store, r.Destination, r.SourceLocation.Prefix, slide, func(info *client.Info) {
+		target, locality := others, tile.GetLocalityPrefix(info.Key)
+		if r.ownsKey(info.Key) {
+			target = ranges
+		}
+		if !tile.IsZarrDirectory(slide) {
+			target.addKey(info.Key)
+		} else if !localities[locality] {
+			localities[locality] = true
+			target.addRange(locality, "", "")
+		}
+	})
+	if err != nil {
+		return err
+	}
+	owners := map[int]clustermap.FollowerProgress{}
+	return r.visitAbsentKeys(ctx, others.ranges, keySet{}, func(ctx context.Context, keys []string) (err error) {
+		for _, key := range keys {
+			index := r.findPartition(key)
+			if _, isRead := owners[index]; !isRead {
+				if owners[index], err = r.readPartitionProgress(ctx, index); err != nil {
+					return err
+				}
+			}
+			owner := owners[index]
+			isProtected := slices.ContainsFunc(owner.ProtectedDirectories, func(directory string) bool { return strings.HasPrefix(key, directory) })
+			if r.Deletes && owner.Suspension == "" && !isProtected && isPartOfImage(key, slide) {
+				r.importer.AddFailure(slide+tile.CompletionMarker, errOtherPartition)
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// findPartition returns the index of the partition that has key.
+func (f *follower) findPartition(key string) int {
+	filter := protocol.ChangeFilter{PartitionCount: f.Partition.Count}
+	for !filter.IsInPartition(key) {
+		filter.PartitionIndex++
+	}
+	return filter.PartitionIndex
 }
 
 // copyRelatedKeys leaves a marker pending until other partitions have copied their parts of its slide.

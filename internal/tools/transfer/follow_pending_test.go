@@ -405,9 +405,9 @@ func testPartEndsTheCompletionOfItsImageInTheBackup(p *sitePair) {
 	stop := p.startPartitions(2)
 	p.waitUntilCurrent()
 	stop()
-	// The owner completes the image again before the delete arrives, and later has no change of the source to copy.
+	// The owner completes the image again before the equal put arrives, and later has no change of the source to copy.
 	time.Sleep(time.Second)
-	p.deleteTiles(descriptor)
+	p.putTiles(p.main, "first", descriptor)
 	p.putTiles(p.main, "", slide+"_SUCCESS")
 	owner, markedAt := p.startOneOfTwo(0), time.Now()
 	p.waitForBackup("the owner has copied the marker", func(backup status.Backup) bool { return backup.Partitions[0].CompleteUntil.After(markedAt) })

@@ -54,6 +54,8 @@ var followTests = map[string]func(*sitePair){
 	"partition-twice": testSecondRenameIntoAPartitionThatHasPassedTheFirst, "partition-rate": testPartitionsShareTheWaitOfTheirDeletes,
 	"rename-fails": testRenameWhoseCopyFails, "rename-twice": testSecondRenameBeforeTheCopy, "whole-scan": testPurgedMassDeleteSendsNothing, "reset-loss": testResetConfirmsNoLaterLoss, "image-part": testPartEndsTheCompletionOfItsImageInTheBackup,
 	"after-reset": testDeletesAfterAResetAreCounted, "markers-arrive": testWaitingMarkersArrive,
+	"parts-export": testExportCompletesNoOtherParts, "parts-import": testImportCompletesNoOtherParts,
+	"parts-follow": testFollowerCompletesNoOtherParts, "parts-wait": testMarkerWaitsForTheDeleteOfAPart,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {

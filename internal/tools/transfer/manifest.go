@@ -57,6 +57,8 @@ type manifestRecord struct {
 	CompletesNoSlide bool `json:"completes_no_slide,omitempty"`
 	// TileCount, unless 0, is that of a marker's complete slide.
 	TileCount int64 `json:"tile_count,omitempty"`
+	// ImagePartCount, unless 0, is the exported descriptor of that slide, or the tiles in its named directories.
+	ImagePartCount int64 `json:"image_part_count,omitempty"`
 }
 
 func newManifestRecord(file exportedFile, info *client.Info, fileMD5 [md5.Size]byte) manifestRecord {

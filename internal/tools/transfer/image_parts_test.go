@@ -1,0 +1,105 @@
+package transfer
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/monitoring/status"
+)
+
+// These tests show that a copy completes no image whose descriptor or named directories differ from the source's.
+
+// putImage stores a tile of slide, parts, and then the marker.
+func (p *sitePair) putImage(content, slide string, parts ...string) {
+	p.putTiles(p.main, content, append(parts, slide+"0/0")...)
+	p.putTiles(p.main, "", slide+tile.CompletionMarker)
+}
+
+func (p *sitePair) putWholeImages() {
+	p.putImage("first", "whole.zarr/", "whole.zarr/s0/0", "whole.zarr/labels/0")
+	p.putImage("first", "whole_files/", "whole.dzi")
+}
+
+// rewritingStore calls rewrite before it reads the first states, which follows the downloads of an export's tiles.
+type rewritingStore struct {
+	Store
+	rewrite func()
+}
+
+func (s rewritingStore) ReadSlideStates(ctx context.Context, bucket string, slides []string) ([]client.SlideState, error) {
+	s.rewrite()
+	return s.Store.ReadSlideStates(ctx, bucket, slides)
+}
+
+func testExportCompletesNoOtherParts(p *sitePair) {
+	p.putWholeImages()
+	for _, name := range []string{"rewritten", "partial"} {
+		p.putImage("first", name+".zarr/", name+".zarr/s0/0", name+".zarr/s0/1")
+		p.putImage("first", name+"_files/", name+".dzi")
+	}
+	p.putImage("first", "larger.zarr/", "larger.zarr/s0/0")
+	store := rewritingStore{p.main.store, sync.OnceFunc(func() {
+		p.putTiles(p.main, "second", "rewritten.zarr/s0/1", "rewritten.dzi")
+		p.putTiles(p.main, "", "rewritten.zarr/_SUCCESS", "rewritten_files/_SUCCESS")
+	})}
+	directory, location := p.t.TempDir(), Location{Bucket: p.bucket}
+	_, err := Export(p.t.Context(), store, location, directory, recordFailures(map[string]string{}))
+	requireNoError(p.t, err, os.Remove(filepath.Join(directory, "partial.zarr/s0/1")), os.Remove(filepath.Join(directory, "partial.dzi")))
+	requireNoError(p.t, p.backup.store.CreateBucket(p.t.Context(), p.bucket))
+	p.putTiles(p.backup, "other", "larger.zarr/s1/0", "whole.zarr/labels/1")
+	p.putTiles(p.backup, "", "whole.zarr/s0/")
+	failures := map[string]string{}
+	_, err = Import(p.t.Context(), p.backup.store, directory, location, recordFailures(failures))
+	requireNoError(p.t, err)
+	if p.requireComplete("whole.zarr/", "whole_files/"); len(failures) != 3 {
+		p.t.Fatalf("the failures are %q, expected the markers of the partial and the larger images", failures)
+	}
+}
+
+// rescanImages leaves the backup with a chunk and a descriptor that the complete images of the main site lack.
+func (p *sitePair) rescanImages(copyAll func()) {
+	p.putWholeImages()
+	p.putImage("first", "rescan.zarr/", "rescan.zarr/s0/0", "rescan.zarr/s0/1")
+	p.putImage("first", "rescan_files/", "rescan.dzi")
+	copyAll()
+	p.deleteTiles("rescan.zarr/s0/1", "rescan.dzi")
+	p.putImage("second", "rescan.zarr/", "rescan.zarr/s0/0")
+	p.putImage("second", "rescan_files/")
+	copyAll()
+	p.requireComplete("whole.zarr/", "whole_files/")
+}
+
+func testImportCompletesNoOtherParts(p *sitePair) {
+	p.rescanImages(func() { p.runImport(func(job *BucketImport) { job.Deletes = false }) })
+	p.runImport(keepDeletes)
+	p.requireComplete("rescan.zarr/", "rescan_files/", "whole.zarr/", "whole_files/")
+}
+
+func testFollowerCompletesNoOtherParts(p *sitePair) {
+	p.rescanImages(func() { p.copyOnce(func(job *Follow) { job.Deletes = false }) })
+	p.startFollower(nil)
+	p.waitForBackup("the images are complete", func(status.Backup) bool {
+		events := p.listEvents()
+		return events["rescan.zarr/"] == client.EventCompleted && events["rescan_files/"] == client.EventCompleted
+	})
+}
+
+func testMarkerWaitsForTheDeleteOfAPart(p *sitePair) {
+	slide, part := findSharedSlide("z%d.zarr/", "z%d.zarr/s0/0")
+	p.putImage("first", slide, part)
+	stop := p.startPartitions(2)
+	p.waitUntilCurrent()
+	stop()
+	p.deleteTiles(part)
+	p.putImage("second", slide)
+	p.startOneOfTwo(0)
+	p.waitForBackup("the marker waits", func(backup status.Backup) bool { return backup.FailedTileCount > 0 })
+	p.requireComplete()
+	p.startOneOfTwo(1)
+	p.waitForBackup("the image is complete", func(status.Backup) bool { return p.listEvents()[slide] == client.EventCompleted })
+	p.requireMirror()
+}

@@ -1,0 +1,10 @@
+# A copy completed an image whose descriptor or named levels differed
+
+- **Found by** a tester (a model), three times on real processes, without a fault.
+- **How it showed:** `export` marked an image complete that was rewritten meanwhile. `import DIRECTORY` completed one that lacked a level or its `.dzi`. `import s3://` completed a Zarr with chunks of two scans in `s0/`.
+- **Cause:** each verification compared only the tiles that the slide's state counts, which leaves out `S.dzi` and named directories.
+- **Fix:** `image_parts.go` names the parts, and all three compare them in both directions. The manifest has their number as `image_part_count`. A plain import syncs both feeds before it reads states, because a part ends a completion up to 4 s later.
+  A follower leaves the marker pending while another partition has yet to delete a part, since its own feed has no event for that delete.
+- **Cost:** one more listing of each Zarr at both ends, or one lookup of each descriptor, for each completion. Not timed. An earlier export has no `image_part_count`, so its missing parts are not noticed.
+- **Tests:** `TestFollow/parts-export`, `/parts-import`, `/parts-follow` and `/parts-wait`.
+- **A changed test:** `TestFollow/image-part` required the owner to complete an image whose stale descriptor the backup still had. It now uses an equal put of the descriptor, which ends the completion in the same way.
