@@ -58,7 +58,9 @@ func (w *tileWriter) protectYoungTiles(sender caller, request *protocol.WriteReq
 		}
 		mutation.Protection, mutation.Retention = protocol.ProtectionRetention, check
 		if graceTime > 0 && mutation.Kind != protocol.MutationDelete && tile.IsZarrMetadata(mutation.Key) {
-			mutation.Retention = newGraceCheck(w.term, cutoff, graceTime)
+			if mutation.Retention, err = newGraceCheck(w.term, cutoff, graceTime); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -79,18 +81,20 @@ func (w *tileWriter) isLateMetadataCopy(sender caller, bucket string, mutation *
 }
 
 // newGraceCheck returns the check of a key that has graceTime.
-func newGraceCheck(term *leadership.Term, cutoff int64, graceTime time.Duration) *protocol.RetentionCheck {
+func newGraceCheck(term *leadership.Term, cutoff int64, graceTime time.Duration) (_ *protocol.RetentionCheck, err error) {
 	now, _ := term.Clock.Read()
 	check := &protocol.RetentionCheck{Cutoff: cutoff, CheckedAt: now.Timestamp.UnixMilli()}
 	if term.Maps.GetMap().HasLevel(clustermap.Level4) {
-		check.EpochTime = term.Clock.GetReport().GetEpochTime()
+		if check.EpochTime, err = term.Clock.ReadEpochTime(sequencer.AdmissionTimeout / 2); err != nil {
+			return nil, protocol.NewError(protocol.StatusUnavailable, "shard %d cannot date a grace time: %v", term.ID, err)
+		}
 	} else {
 		// After clocks were set back, Timestamp is the verified time, which a shutdown also sets back. Their distance
 		// shortens the grace time, so that it is open only by both.
 		graceTime -= max(now.Timestamp.Sub(now.ClusterTime), 0)
 	}
 	check.GraceTime = max(graceTime, 0).Milliseconds()
-	return check
+	return check, nil
 }
 
 // repairsLostTile reports whether mutation puts back the content of a lost tile, on the condition that it has the same MD5.

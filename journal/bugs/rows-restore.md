@@ -13,7 +13,7 @@
 | A denied purge has effects | Fixed | [Denied purge](purge/denied-purge-has-effects.md) | Two cases |
 | A restore replaces a readable object by a destroyed one | Fixed | [Destroyed content](restore/destroyed-content-restored.md) | Case |
 | Concurrent object lock calls | Fixed | [Race](access/object-lock-race.md) | Case |
-| O2: clocks reopen the grace time | Fixed; [one lead](open-leads.md#after-the-fixes-of-level-4) remains | [Grace time](access/grace-time-reopens.md) | |
+| O2: clocks reopen the grace time | Fixed, also after [cold starts from outdated maps](access/cold-start-reuses-an-epoch.md) | [Grace time](access/grace-time-reopens.md) | |
 | K22: a clock step before the finalization | Fixed, except in nodes of version 2.1 | [Clock step](cluster/clock-step-before-finalization.md) | |
 | O13: a tile without an MD5 is replaced by any bytes | Fixed as far as a size can tell; nothing else is left to compare | [`upload`](completion/upload-replaces-tile-without-etag.md), [`import`](transfer/import-replaces-tile-without-md5.md) | |
 | O21: a hold does not keep earlier deletes and overwrites | Fixed | [Deletes](restore/hold-loses-earlier-deletes.md), [overwrites](restore/release-frees-overwritten-content.md) | |

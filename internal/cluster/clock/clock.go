@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +45,8 @@ type Clock struct {
 	verified    *atomic.Pointer[verifiedOffset]
 	roundSignal sched.Signal
 	peerClocks  peerClocks
+	// firstFreshEpoch, unless 0, is the least epoch that the control group can only have committed while this process runs.
+	firstFreshEpoch atomic.Uint64
 	// sampleSignal follows a change of peerClocks.samplerWakesAt.
 	sampleSignal sched.Signal
 
@@ -90,7 +91,7 @@ type Reading struct {
 // Start returns a Clock that samples its peers in the background. They must call Serve.
 func Start(config Config) *Clock {
 	c := &Clock{config: config, roundSignal: config.Scheduler.NewSignal(), nextEstimate: &sched.Event{}}
-	c.verified, config.Server.maps = &config.Server.verified, config.Maps
+	c.verified = &config.Server.verified
 	c.sampleSignal = config.Scheduler.NewSignal()
 	config.Scheduler.Go(c.runRounds)
 	config.Scheduler.Go(c.runSampler)
@@ -199,25 +200,19 @@ func (c *Clock) runRounds() {
 		} else {
 			sched.Sleep(scheduler, retryInterval)
 		}
-		c.roundSignal.Wait(context.Background(), roundInterval)
+		interval := roundInterval
+		if c.verified.Load().needsEpoch(c.config.Maps.GetMap()) {
+			interval = provisionalRoundInterval
+		}
+		c.roundSignal.Wait(context.Background(), interval)
 	}
 }
 
 func (c *Clock) publishEstimate(next *estimate, samples []bounds, peers []verifiedSample) {
 	clusterMap := c.config.Maps.GetMap()
-	stored := newVerifiedOffset(clusterMap.VerifiedTime, c.config.Scheduler.Now())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	own := c.verified.Load().removeSlew(c.config.Scheduler)
-	if own == nil && stored != nil && clusterMap.HasLevel(clustermap.Level4) {
-		peers = slices.DeleteFunc(peers, func(peer verifiedSample) bool { return peer.isOutdated(stored.epoch) })
-	}
-	if own != nil || len(peers) > 0 || stored == nil {
-		own = mergeVerifiedTimes(own, peers, next.bounds)
-	} else if clusterMap.HasLevel(clustermap.Level4) {
-		stored.epoch++ // An unknown time has passed since it was stored.
-	}
-	c.storeVerified(chooseLater(own, stored))
+	peers = c.updateVerified(clusterMap, peers, next.bounds)
 	if _, verified := selectLatestEpoch(c.verified.Load(), peers); len(verified) > 0 {
 		next.isBehindVerified = combineSamples(verified).earliest-next.latest > Tolerance
 	}

@@ -35,15 +35,6 @@ func (c *Clock) GetReport() Report {
 // GetUnverifiedTime returns how far the cluster time is ahead of the verified time, or behind it if negative.
 func (r Report) GetUnverifiedTime() time.Duration { return r.ClusterTime.Sub(r.VerifiedTime) }
 
-// GetEpochTime returns a positive number of milliseconds that advances with the verified time. Each epoch has another
-// origin, so two values are close only if no shutdown of all nodes or confirmation lies between them. All are before
-// the year 2005, and so differ from every Reading.Timestamp.
-func (r Report) GetEpochTime() int64 {
-	// The step is the golden section of the period, which keeps the origins of successive epochs far apart.
-	const period, epochStep = 1 << 40, 0x9e3779b97f
-	return 1 + int64((uint64(r.VerifiedTime.UnixMilli())+r.Epoch*epochStep)%period)
-}
-
 // IsExpiryPaused reports whether ReadExpiryTime returns ErrExpiryPaused.
 func (r Report) IsExpiryPaused() bool { return r.GetUnverifiedTime().Abs() > MaxUnverifiedTime }
 

@@ -23,16 +23,14 @@ type clockResponse struct {
 	// VerifiedMicroseconds is 0 if the node has no verified time.
 	VerifiedMicroseconds int64  `json:"verified_microseconds,omitempty"`
 	Epoch                uint64 `json:"epoch,omitempty"`
-	// IsEpochUnsaved means that the node's map has an earlier epoch, as after a cold start.
-	IsEpochUnsaved bool `json:"is_epoch_unsaved,omitempty"`
+	// IsProvisional is that of the node's verifiedOffset.
+	IsProvisional bool `json:"is_provisional,omitempty"`
 }
 
 // Server reports a node's times to its peers.
 type Server struct {
 	// verified is nil until the node has a verified time. Its writers hold Clock.mutex.
 	verified atomic.Pointer[verifiedOffset]
-	// maps is set before the first store to verified.
-	maps clustermap.Source
 }
 
 // Serve must precede the handler of rpc.MethodGetMap.
@@ -42,7 +40,7 @@ func Serve(server rpc.Server, scheduler sched.Scheduler) *Server {
 		response := clockResponse{UnixMicroseconds: scheduler.WallTime().UnixMicro()}
 		if verified := s.verified.Load().removeSlew(scheduler); verified != nil {
 			response.VerifiedMicroseconds, response.Epoch = (verified.offset + scheduler.Now()).Microseconds(), verified.epoch
-			response.IsEpochUnsaved = verified.epoch > s.maps.GetMap().VerifiedTime.Epoch
+			response.IsProvisional = verified.isProvisional
 		}
 		return response, nil
 	})
@@ -56,6 +54,8 @@ type round struct {
 	answered    sched.Signal
 	peerClocks  *peerClocks
 	ownVerified *verifiedOffset
+	// needsEpoch means that the round looks for a peer whose epoch is not provisional.
+	needsEpoch bool
 
 	mutex        sync.Mutex
 	samples      []bounds
@@ -71,7 +71,9 @@ func collectSamples(config Config, peerClocks *peerClocks, ownVerified *verified
 		Config: config, answered: config.Scheduler.NewSignal(), ownVerified: ownVerified,
 		samples: []bounds{newSample(wallTime, sentAt, config.Scheduler.Now())}, peerClocks: peerClocks,
 	}
-	for addresses := range slices.Chunk(listPeers(config.Maps.GetMap(), config.NodeID), batchSize) {
+	clusterMap := config.Maps.GetMap()
+	r.needsEpoch = ownVerified.needsEpoch(clusterMap)
+	for addresses := range slices.Chunk(listPeers(clusterMap, config.NodeID, r.needsEpoch), batchSize) {
 		if samples, verified := r.sampleBatch(addresses); len(samples) >= minSampleCount {
 			return samples, verified
 		}
@@ -80,13 +82,18 @@ func collectSamples(config Config, peerClocks *peerClocks, ownVerified *verified
 }
 
 // listPeers returns the distinct addresses of the other nodes. Those that share a group with self are
-// first: they are connected already, and a leader can reach two of them.
-func listPeers(clusterMap *clustermap.Map, self clustermap.NodeID) (addresses []string) {
+// first: they are connected already, and a leader can reach two of them. With startsWithControl, the control group's nodes precede them.
+func listPeers(clusterMap *clustermap.Map, self clustermap.NodeID, startsWithControl bool) (addresses []string) {
 	isListed := map[string]bool{clusterMap.GetNode(self).Address: true}
 	addPeer := func(node *clustermap.Node) {
 		if node.State != clustermap.NodeRemoved && !isListed[node.Address] {
 			isListed[node.Address] = true
 			addresses = append(addresses, node.Address)
+		}
+	}
+	if startsWithControl {
+		for _, id := range clusterMap.Control.Nodes {
+			addPeer(clusterMap.GetNode(id))
 		}
 	}
 	for _, groups := range [][]clustermap.Shard{clusterMap.Shards, {clusterMap.Control}} {
@@ -118,7 +125,7 @@ func (r *round) sampleBatch(addresses []string) (samples []bounds, verified []ve
 		samples, verified = slices.Clone(r.samples), slices.Clone(r.verified)
 		isFinished := r.pendingCount == 0
 		r.mutex.Unlock()
-		if isFinished || isConclusive(samples) && areVerifiedTimesConclusive(r.ownVerified, verified) {
+		if isFinished || isConclusive(samples) && areVerifiedTimesConclusive(r.ownVerified, verified) && (!r.needsEpoch || slices.ContainsFunc(verified, isEstablished)) {
 			return samples, verified
 		}
 	}
@@ -145,7 +152,7 @@ func (r *round) samplePeer(address string) {
 		r.samples = append(r.samples, sample)
 		if response.VerifiedMicroseconds != 0 {
 			verified := newSample(time.UnixMicro(response.VerifiedMicroseconds), sentAt, receivedAt)
-			r.verified = append(r.verified, verifiedSample{bounds: verified, epoch: response.Epoch, isUnsaved: response.IsEpochUnsaved})
+			r.verified = append(r.verified, verifiedSample{bounds: verified, epoch: response.Epoch, isProvisional: response.IsProvisional})
 		}
 	}
 	r.pendingCount--

@@ -14,7 +14,7 @@ func (v *verifiedOffset) removeSlew(scheduler sched.Scheduler) *verifiedOffset {
 	// The raw interval encloses the other one, so a delay between two readings is no gain.
 	elapsed := scheduler.Now() - v.storedAt
 	rawElapsed := scheduler.RawNow() - v.rawStoredAt
-	return &verifiedOffset{epoch: v.epoch, offset: v.offset - max(elapsed-rawElapsed-rawElapsed/slewDivisor, 0)}
+	return &verifiedOffset{epoch: v.epoch, isProvisional: v.isProvisional, offset: v.offset - max(elapsed-rawElapsed-rawElapsed/slewDivisor, 0)}
 }
 
 // storeVerified publishes next, which is nil or not yet shared. It requires the mutex.

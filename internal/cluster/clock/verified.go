@@ -18,6 +18,8 @@ const maxInitialWidth = time.Minute
 type verifiedOffset struct {
 	epoch  uint64
 	offset time.Duration
+	// isProvisional means that epoch may also be that of a run before a cold start. See epoch.go.
+	isProvisional bool
 	// storedAt and rawStoredAt are the scheduler's Now and RawNow in Clock.storeVerified.
 	storedAt, rawStoredAt time.Duration
 }
@@ -25,13 +27,8 @@ type verifiedOffset struct {
 // verifiedSample is the verified time of one peer.
 type verifiedSample struct {
 	bounds
-	epoch     uint64
-	isUnsaved bool
-}
-
-// isOutdated reports whether the sample may be of a cold start from a map before storedEpoch, and so not continue that epoch.
-func (s verifiedSample) isOutdated(storedEpoch uint64) bool {
-	return s.isUnsaved && s.epoch <= storedEpoch
+	epoch         uint64
+	isProvisional bool
 }
 
 // newVerifiedOffset returns the offset that gives stored.Time to the monotonic time now, or nil if stored is empty.

@@ -21,7 +21,15 @@ const (
 
 // PlanSave returns the record that the control leader must commit in place of stored, if isDue.
 func (c *Clock) PlanSave(stored clustermap.VerifiedTime) (next clustermap.VerifiedTime, isDue bool) {
+	needsEpoch := c.verified.Load().needsEpoch(c.config.Maps.GetMap())
 	now := c.GetReport()
+	if needsEpoch {
+		if now.Epoch = c.planEpoch(stored.Epoch, now.Epoch); now.Epoch == 0 {
+			return stored, false
+		} else if now.VerifiedTime.Before(stored.Time) {
+			now.VerifiedTime = stored.Time
+		}
+	}
 	switch {
 	case now.VerifiedTime.IsZero() || now.Epoch < stored.Epoch:
 		return stored, false

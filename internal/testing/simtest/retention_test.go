@@ -138,29 +138,57 @@ func TestNoShutdownOrClockStepReopensAGraceTime(t *testing.T) {
 
 // Three nodes miss one cold start, and are the first in the next one. Their map leads to the same epoch again.
 func TestColdStartFromOutdatedMapsReopensNoGraceTime(t *testing.T) {
-	t.Parallel()
-	const graceTime = 30 * time.Second
-	runTrial(t, simcluster.Options{NodeCount: 8, ShardCount: 1}, func(r *trial) {
-		owner, settings := r.observer.client, client.BucketSettings{Retention: new(day), MetadataGraceTime: new(graceTime), IsLocked: true}
-		r.Require(errors.Join(owner.CreateBucket(background, heldBucket), owner.SetBucketSettings(background, heldBucket, settings)))
-		putKey := func() error {
-			return getError(owner.Put(background, heldBucket, r.newTile("slide.zarr/zarr.json", 300)))
-		}
-		outdated, others := r.Machines[5:], r.Machines[:5]
-		r.killAll()
-		startIfStopped(others...)
-		r.Sleep(15 * time.Second)
-		writtenAt := r.World.Now()
-		r.Require(putKey())
-		r.Sleep(3 * graceTime)
-		r.killAll()
-		setClockOffsets(r.Machines, writtenAt-r.World.Now())
-		startIfStopped(outdated...)
-		r.Sleep(10 * time.Second)
-		startIfStopped(others...)
-		r.Sleep(15 * time.Second)
-		requireErrors(r.Cluster, client.ErrRetention, map[string]error{"overwrite after the grace time": putKey()})
-	})
+	const graceTime = 2 * time.Minute
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runTrial(t, simcluster.Options{Seed: seed + 1, NodeCount: 8, ShardCount: 1}, func(r *trial) {
+				owner, settings := r.observer.client, client.BucketSettings{Retention: new(day), MetadataGraceTime: new(graceTime), IsLocked: true}
+				r.Require(errors.Join(owner.CreateBucket(background, heldBucket), owner.SetBucketSettings(background, heldBucket, settings)))
+				putKey := func(key string) error { return getError(owner.Put(background, heldBucket, r.newTile(key, 300))) }
+				outdated, others := r.Machines[5:], r.Machines[:5]
+				r.killAll()
+				startIfStopped(others...)
+				writtenAt := r.World.Now()
+				r.Sleep(5 * time.Second)
+				r.Require(putKey("old.zarr/zarr.json"))
+				usedEpochTime, err := others[0].Node.Clock.ReadEpochTime(0)
+				r.Require(err)
+				r.Sleep(graceTime + 10*time.Second)
+				r.killAll()
+				setClockOffsets(r.Machines, writtenAt-r.World.Now())
+				startIfStopped(outdated...)
+				r.Sleep(10*time.Second + r.drawDuration(5*time.Second))
+				// Any node may come to lead the key's shard.
+				r.Main.Go(func() {
+					for ; ; r.Sleep(100 * time.Millisecond) {
+						for _, machine := range outdated {
+							if now, err := machine.Node.Clock.ReadEpochTime(0); err == nil && max(now-usedEpochTime, usedEpochTime-now) < day.Milliseconds() {
+								r.Fatalf("%s has the epoch time %d, which is close to %d from before the shutdown", machine.Address, now, usedEpochTime)
+							}
+						}
+					}
+				})
+				if seed%2 == 0 {
+					// The outdated nodes get the latest map, but no later epoch from a peer.
+					startIfStopped(others[0])
+					r.Sleep(100 * time.Millisecond)
+					for _, machine := range outdated {
+						machine.Process.Go(func() { r.Require(machine.Node.Agent.FetchMap(others[0].Address)) })
+					}
+					r.Sleep(100 * time.Millisecond)
+					others[0].Kill()
+				}
+				startIfStopped(others...)
+				r.Sleep(r.drawDuration(20 * time.Second))
+				for range 10 {
+					requireErrors(r.Cluster, client.ErrRetention, map[string]error{"overwrite after the grace time": putKey("old.zarr/zarr.json")})
+					r.Require(putKey("new.zarr/zarr.json"))
+					r.Sleep(2 * time.Second)
+				}
+			})
+		})
+	}
 }
 
 func TestConcurrentExtensionsKeepTheLongestRetention(t *testing.T) {

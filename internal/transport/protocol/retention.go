@@ -16,7 +16,7 @@ type RetentionCheck struct {
 	Cutoff int64
 	// GraceTime, unless 0, permits an overwrite if the key was first written less than that from CheckedAt.
 	GraceTime, CheckedAt int64
-	// EpochTime, unless 0, is clock.Report.GetEpochTime. It then dates the first write, and CheckedAt only the last one.
+	// EpochTime, unless 0, is clock.Clock.ReadEpochTime. It then dates the first write, and CheckedAt only the last one.
 	// It needs feature level 4.
 	EpochTime int64
 }
