@@ -45,7 +45,7 @@
 | A split or a put during `recover` hides tiles from listings | [Fixed](recovery/split-during-recovery-hides-tiles.md); both of the tester's scripts pass |
 | A restore completes an image with a half rewritten level, or beside a later descriptor | [Both](restore/half-rewritten-image-completed.md) [fixed](restore/image-completed-without-a-part.md) |
 | Listings fail after an undone delete | [Fixed](recovery/undone-delete-fails-listings.md), also [during a purge](recovery/purge-frees-listing-tables-early.md) |
-| K23: `health` is `ok` beside lost tiles | [Fixed](recovery/health-ok-beside-lost-tiles.md), except for a large object whose pieces are undone |
+| K23: `health` is `ok` beside lost tiles | [Fixed](recovery/health-ok-beside-lost-tiles.md), also [for a large object](recovery/health-ok-beside-incomplete-object.md) whose pieces are undone |
 | Partly overlapping holds forget a restorable time | [Fixed](restore/overlapping-hold-forgets-restorable-time.md) |
 | A restore after a release and a purge deletes live tiles | [Fixed](restore/released-hold-drops-the-limit-of-a-purge.md) |
 | A shard stays degraded | **Open.** [The fix was withdrawn](recovery/diverged-replica-never-catches-up.md). |

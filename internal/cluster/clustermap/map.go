@@ -122,6 +122,8 @@ type Settings struct {
 	Rebalance Rebalance `json:"rebalance,omitzero"`
 	// Level3End is 0 unless the level was raised to Level4; see GetLevel3End.
 	Level3End int64 `json:"level3_end,omitempty"`
+	// ObjectCheck needs Level4.
+	ObjectCheck ObjectCheck `json:"object_check,omitzero"`
 }
 
 // DefaultSlideIndexDelay outlasts the upload of a slide, and the checks and corrections that follow it.

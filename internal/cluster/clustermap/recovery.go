@@ -34,6 +34,17 @@ type Recovery struct {
 	ReportedAt time.Time `json:"reported_at,omitzero"`
 }
 
+// ObjectCheck is the search for large objects whose pieces a forced recovery has undone. It is zero once none is left.
+type ObjectCheck struct {
+	// RecoveryVersion is the map version that has recorded the last recovery of a shard.
+	RecoveryVersion uint64 `json:"recovery_version"`
+	// IncompleteCount is the live objects that lack a piece. It is 0 until the search has ended.
+	IncompleteCount int `json:"incomplete_count,omitempty"`
+}
+
+// IsPending reports whether the search has not ended.
+func (c ObjectCheck) IsPending() bool { return c.RecoveryVersion != 0 && c.IncompleteCount == 0 }
+
 // IsRecoveryReported is false if leaderTerm follows a forced recovery of shard that has not been reported.
 func (m *Map) IsRecoveryReported(shard ShardID, leaderTerm uint64) bool {
 	generation := GetGeneration(leaderTerm)

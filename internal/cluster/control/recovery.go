@@ -30,6 +30,8 @@ type RecoveryChange struct {
 	// RaisesLevel sets the feature level to RaisedLevel. The command of version 3 omits that, and means level 3.
 	RaisesLevel bool             `json:"raises_level,omitempty"`
 	RaisedLevel clustermap.Level `json:"raised_level,omitempty"`
+	// ObjectCheck is the result of a search. It has no effect after a later recovery.
+	ObjectCheck clustermap.ObjectCheck `json:"object_check,omitzero"`
 }
 
 func (r *nodeRecord) replaceIncarnation(incarnation uint64) {
@@ -46,6 +48,12 @@ func planRecovery(current *state, change *RecoveryChange) (*delta, error) {
 	changes := current.newDelta()
 	if change.RaisesLevel {
 		changes.setLevel(max(change.RaisedLevel, clustermap.Level3, current.Settings.GetLevel()))
+	}
+	if result := change.ObjectCheck; result.RecoveryVersion != 0 && result.RecoveryVersion == current.Settings.ObjectCheck.RecoveryVersion {
+		if result.IncompleteCount == 0 {
+			result = clustermap.ObjectCheck{}
+		}
+		changes.Settings.ObjectCheck, changes.changesSettings = result, true
 	}
 	for _, record := range current.nodeRecords {
 		admittedIndex := slices.IndexFunc(change.Admitted, func(node clustermap.NodeIncarnation) bool { return node.Node == record.ID })
@@ -75,6 +83,9 @@ func planRecovery(current *state, change *RecoveryChange) (*delta, error) {
 			}
 		case !group.Recovery.IsReported && group.Recovery.Generation > generation:
 			record.Nodes, record.BootstrapNodes, record.Recovery = group.Nodes, group.BootstrapNodes, group.Recovery
+			if group.ID != clustermap.ControlShard && changes.Settings.GetLevel() >= clustermap.Level4 {
+				changes.Settings.ObjectCheck = clustermap.ObjectCheck{RecoveryVersion: changes.Version}
+			}
 		default:
 			return nil, newInvalidError("another recovery has given group %d generation %d", group.ID, generation)
 		}

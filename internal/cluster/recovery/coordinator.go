@@ -67,7 +67,7 @@ type Service struct {
 	executionLock, setAsideLock *sched.Semaphore
 }
 
-// Serve adds the handlers.
+// Serve adds the handlers, and starts the objectChecker.
 func Serve(config Config) {
 	s := &Service{
 		Config: config, router: router.New(config.Scheduler, config.Transport, config.Agent),
@@ -89,6 +89,7 @@ func Serve(config Config) {
 	handleAdmin(s, rpc.MethodSalvageTiles, s.handleTileSalvage)
 	handleAdmin(s, rpc.MethodMarkLossReported, s.markReported)
 	handleAdmin(s, rpc.MethodProbeCoordinator, func(string, struct{}) (struct{}, error) { return struct{}{}, nil })
+	config.Scheduler.Go((&objectChecker{service: s}).runRounds)
 }
 
 func acquireLock(lock *sched.Semaphore) { lock.Acquire(context.Background(), 1, sched.Forever) }

@@ -118,11 +118,7 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 	if err != nil {
 		return response, err
 	}
-	pieces := make([]tile.RoutingKey, len(listed.Objects))
-	err = s.callInParallel(len(pieces), func(index int) (err error) {
-		pieces[index], err = s.Objects.FindMissingPieces(context.Background(), listed.Objects[index])
-		return err
-	})
+	pieces, err := s.findMissingPieces(listed.Objects)
 	pieces = slices.DeleteFunc(pieces, func(piece tile.RoutingKey) bool { return piece == "" })
 	return page{
 		Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next, Retained: slices.Concat(listed.Retained, incomplete),

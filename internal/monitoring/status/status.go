@@ -74,7 +74,7 @@ type Status struct {
 	FillPercent *float64 `json:"fill_percent"`
 	// SurvivableFailures is how many more nodes the worst-placed data can lose, or -1.
 	SurvivableFailures int `json:"survivable_failures"`
-	// IsFullyRedundant means that the health is HealthOK, or is lowered only by refused writes or by LostTileCount.
+	// IsFullyRedundant means that the health is HealthOK, or is lowered only by refused writes or by the losses of a forced recovery.
 	IsFullyRedundant bool `json:"is_fully_redundant"`
 	// LostTileCount is the live tiles and pieces whose staged content a forced recovery has lost.
 	LostTileCount int64 `json:"lost_tile_count"`

@@ -67,7 +67,7 @@ func (s *Status) ListNextSteps() (steps []string) {
 	default:
 		steps = append(steps, "Wait for the nodes to catch up and repair. If this lasts, search their logs for `background job failed`.")
 	}
-	if s.LostTileCount > 0 {
+	if s.hasLostTiles() {
 		steps = append(steps, "Upload the slides that `stripeseal unreadable` lists again, or delete their lost tiles.")
 	}
 	if s.FullShardCount > 0 {

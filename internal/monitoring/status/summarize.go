@@ -2,7 +2,9 @@ package status
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -161,14 +163,28 @@ func (s *Status) countReplicas(placement, voters []clustermap.NodeID) {
 
 // checkLostTiles follows the checks of redundancy, because no repair ends a loss, and maintenance must go on.
 func (s *Status) checkLostTiles() {
+	var losses []string
 	if s.LostTileCount > 0 {
-		s.lowerHealth(HealthDegraded, "a forced recovery has lost the content of %d tiles; `stripeseal unreadable` lists them", s.LostTileCount)
+		losses = append(losses, fmt.Sprintf("the content of %d tiles", s.LostTileCount))
+	}
+	if count := s.Settings.ObjectCheck.IncompleteCount; count > 0 {
+		losses = append(losses, fmt.Sprintf("pieces of %d large objects", count))
+	}
+	if len(losses) > 0 {
+		s.lowerHealth(HealthDegraded, "a forced recovery has lost %s; `stripeseal unreadable` lists them", strings.Join(losses, " and "))
+	}
+	if s.Settings.ObjectCheck.IsPending() {
+		s.lowerHealth(HealthDegraded, "the large objects are not checked yet after a forced recovery")
 	}
 }
 
-// IsOKExceptForLostTiles reports whether the health is HealthOK, or is lowered by checkLostTiles alone.
+func (s *Status) hasLostTiles() bool {
+	return s.LostTileCount > 0 || s.Settings.ObjectCheck.IncompleteCount > 0
+}
+
+// IsOKExceptForLostTiles reports whether the health is HealthOK, or is lowered only by the losses of checkLostTiles.
 func (s *Status) IsOKExceptForLostTiles() bool {
-	return s.Health == HealthOK || s.IsFullyRedundant && s.LostTileCount > 0 && len(s.Problems) == 1
+	return s.Health == HealthOK || s.IsFullyRedundant && s.hasLostTiles() && len(s.Problems) == 1
 }
 
 func (s *Status) addReport(report leaderReport) {

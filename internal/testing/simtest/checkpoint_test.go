@@ -585,5 +585,6 @@ func TestLargeObjectsThatReturnWithoutPiecesAreListed(t *testing.T) {
 		if slices.Sort(listed); len(listed) == 0 || !slices.Equal(listed, unreadable) {
 			s.Fatalf("the listed objects are %q, but the unreadable ones are %q", listed, unreadable)
 		}
+		s.requireIncompleteObjects(listed)
 	})
 }

@@ -3,6 +3,7 @@ package simtest
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -176,4 +177,35 @@ func TestLargeObjectWithLostPiecesIsListedOnceByItsKey(t *testing.T) {
 			s.Fatalf("the listed objects are %q, expected %q", objects, expected)
 		}
 	})
+}
+
+// requireIncompleteObjects deletes the objects with keys one by one, and restarts the control leader in between. The health must count those that remain.
+func (s *recoveryScenario) requireIncompleteObjects(keys []string) {
+	s.T.Helper()
+	s.Require(s.newCommand(nil).VisitUnreadable(background, func(bucket, key string) {
+		if !slices.Contains(keys, key) {
+			s.Require(s.client.Delete(background, bucket, key))
+		}
+	}))
+	for index, key := range keys {
+		s.Sleep(15 * time.Second)
+		current, expected := s.GetStatus(), fmt.Sprintf("pieces of %d large objects", len(keys)-index)
+		if current.Health == status.HealthOK || !strings.Contains(strings.Join(current.Problems, "\n"), expected) {
+			s.Fatalf("the health is %s with the problems %q, although %q lack a piece", current.Health, current.Problems, keys[index:])
+		}
+		s.Require(s.client.Delete(background, simcluster.Bucket, key))
+		if index%2 == 1 {
+			leader := s.Machines[slices.IndexFunc(s.Machines, func(machine *simcluster.Machine) bool {
+				return machine.Node != nil && machine.Node.Identity.NodeID == current.ControlLeader
+			})]
+			leader.Kill()
+			s.Sleep(5 * time.Second)
+			leader.Start()
+		}
+	}
+	s.WaitUntilHealthy()
+	s.Sleep(10 * time.Second)
+	if current := s.GetStatus(); current.Health != status.HealthOK {
+		s.Fatalf("the health is %s after the deletes, with the problems %q", current.Health, current.Problems)
+	}
 }

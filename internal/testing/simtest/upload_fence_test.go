@@ -13,8 +13,6 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/cluster/router"
-	"stripeseal/internal/monitoring/status"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/rpc"
 )
@@ -254,19 +252,6 @@ func TestObjectWithoutAMiddlePieceIsFound(t *testing.T) {
 				r.Fatalf("FindMissingPieces returned %q and %v, with isDamaged %v", found, err, isDamaged)
 			}
 		}
-	})
-}
-
-// The delete stands for a forced recovery that has undone the put of the piece.
-func TestKnownBugHealthIsOKBesideAnObjectWithoutAPiece(t *testing.T) {
-	knownbug.ExpectFailure(t, "the health is ok", func(t *testing.T) {
-		runUploadScenario(t, func(r *trial) {
-			r.Require(r.createScratchUpload().uploadPart().completeWith(r.observer.client))
-			r.deleteMiddlePiece()
-			if r.Sleep(time.Minute); r.GetStatus().Health == status.HealthOK {
-				r.Fatalf("the health is ok, although %s lacks a piece", uploadKey)
-			}
-		})
 	})
 }
 

@@ -7,5 +7,5 @@
 - **Rejected:** a scan in each term, which would read the index at every change of the leader for good. A stored total, which cannot tell the audit log and versions from live tiles.
 - **Stored form:** level 4 writes the count, under header byte 3. A recovered shard without it counts its index once at each start until then.
 - **Cost:** a script that waits for `ok` after a recovery must first deal with the lost tiles. About 20 simulations did so, and `WaitUntilHealthy` now accepts that one problem.
-- **Not covered:** a large object whose pieces another shard's recovery has undone has no lost entry. Only `unreadable` finds it (`TestKnownBugHealthIsOKBesideAnObjectWithoutAPiece`); no fix was tried. Nor is a loss from before this release counted in the child of a split.
+- **Not covered:** a loss from before this release is not counted in the child of a split. A large object without a lost entry has [its own fix](health-ok-beside-incomplete-object.md).
 - **Test:** `verifyRecovered` requires the exact count and the health, before and after it replaces two thirds of the tiles.
