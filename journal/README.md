@@ -641,6 +641,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A replica with a lost committed entry keeps its shard degraded (open)](bugs/recovery/diverged-replica-never-catches-up.md)
 - [A new shard has no checkpoint for up to 2 minutes (open)](bugs/recovery/first-checkpoint-waits-for-budget.md)
 - [Two replaced SSDs got only some staged tiles back](bugs/recovery/full-journals-restore-whole-payloads.md)
+- [`health` was `ok` beside a large object that lacked a piece](bugs/recovery/health-ok-beside-incomplete-object.md)
 - [`health` was `ok` beside the tiles that a recovery had lost (K23)](bugs/recovery/health-ok-beside-lost-tiles.md)
 - [A map above one log entry blocked recovery](bugs/recovery/large-map-blocks-recovery.md)
 - [What a recovery left behind](bugs/recovery/lost-uploads-and-audit-gap.md)
