@@ -424,6 +424,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An old copy of a capacity disk was accepted after a slot table rebuild (B8)](bugs/devices/old-capacity-disk-undetected.md)
 - [An old copy of an SSD voted while its witnesses were down (row 5)](bugs/devices/old-ssd-undetected.md)
 - [Concurrent reads of one bad sector failed a whole disk](bugs/devices/one-bad-sector-fails-a-disk.md)
+- [A node exited when it had to set its state aside on an overlayfs](bugs/devices/overlayfs-refuses-set-aside.md)
 - [`status` showed "or any one rack" while three voters could share a rack](bugs/devices/rack-labels-sometimes-leave-three-voters.md)
 - [A raw device had no copy of its slot table for up to hours](bugs/devices/raw-device-lacks-table-copy.md)
 - [`may_format` formatted a raw disk that held chunks (B9)](bugs/devices/raw-disk-with-chunks-formatted.md)

@@ -10,19 +10,22 @@ import (
 	"strconv"
 	"syscall"
 
+	"stripeseal/internal/base/durable"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/kv"
 )
 
 // A node's directory holds the subdirectory stateDirectoryName, which is all of its SSD state, the
 // file setAsideMarkerName while that state waits to be set aside, and the earlier states, numbered
-// after setAsidePrefix. The node touches nothing else in it.
+// after setAsidePrefix. It also has the startReserve and movingStateName. The node touches nothing else in it.
 const (
 	stateDirectoryName = "state"
 	setAsideMarkerName = "set-aside-requested"
 	// wipeMarkerName is the marker of version 1, which erases the state when it finds one.
 	wipeMarkerName = "wipe-requested"
 	setAsidePrefix = "set-aside-"
+	// movingStateName has the files of a state that is being set aside one file at a time.
+	movingStateName = "set-aside-incomplete"
 	// maxSetAsideCount bounds the earlier states. A node that would need more does not start.
 	maxSetAsideCount = 4
 )
@@ -31,7 +34,10 @@ const (
 func GetStateDirectory(directory string) string { return filepath.Join(directory, stateDirectoryName) }
 
 // lockedDirectory is a node's directory, open with an exclusive flock.
-type lockedDirectory struct{ file *os.File }
+type lockedDirectory struct {
+	file       *os.File
+	renamePath func(oldPath, newPath string) error
+}
 
 func lockDirectory(path string) (lockedDirectory, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
@@ -45,7 +51,7 @@ func lockDirectory(path string) (lockedDirectory, error) {
 		file.Close()
 		return lockedDirectory{}, fmt.Errorf("directory %s is in use by another node process: %w", path, err)
 	}
-	return lockedDirectory{file}, nil
+	return lockedDirectory{file, os.Rename}, nil
 }
 
 func (d lockedDirectory) getPath(name string) string { return filepath.Join(d.file.Name(), name) }
@@ -76,7 +82,7 @@ func (d lockedDirectory) prepareState() error {
 }
 
 func (d lockedDirectory) setAsideState() error {
-	if _, err := os.Stat(d.getPath(stateDirectoryName)); errors.Is(err, fs.ErrNotExist) {
+	if !d.mayExist(stateDirectoryName) && !d.mayExist(movingStateName) {
 		return nil
 	}
 	paths, err := d.List()
@@ -85,10 +91,54 @@ func (d lockedDirectory) setAsideState() error {
 	}
 	for number := 1; number <= maxSetAsideCount; number++ {
 		if path := d.getPath(setAsidePrefix + strconv.Itoa(number)); !slices.Contains(paths, path) {
-			return errors.Join(os.Rename(d.getPath(stateDirectoryName), path), d.file.Sync())
+			return errors.Join(d.moveState(path), d.file.Sync())
 		}
 	}
 	return fmt.Errorf("%d earlier states may still be needed; replace the SSD of %s, and keep it until health is ok", len(paths), d.file.Name())
+}
+
+func (d lockedDirectory) mayExist(name string) bool {
+	_, err := os.Stat(d.getPath(name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// moveState gives the state the new path. An overlayfs renames the files of its lower layer, but not the directories.
+// A call continues the move that a crash has interrupted.
+func (d lockedDirectory) moveState(path string) error {
+	statePath, movingPath := d.getPath(stateDirectoryName), d.getPath(movingStateName)
+	if !d.mayExist(movingStateName) {
+		if err := d.renamePath(statePath, path); !errors.Is(err, syscall.EXDEV) {
+			return err
+		}
+	}
+	if d.mayExist(stateDirectoryName) {
+		if err := d.moveFiles(statePath, movingPath); err != nil {
+			return err
+		}
+	}
+	return d.renamePath(movingPath, path)
+}
+
+// moveFiles durably moves the contents of the directory oldPath to newPath, and removes it.
+func (d lockedDirectory) moveFiles(oldPath, newPath string) error {
+	entries, err := os.ReadDir(oldPath)
+	if err == nil {
+		err = durable.MkdirAll(newPath, 0o700)
+	}
+	for index := 0; index < len(entries) && err == nil; index++ {
+		movePath, name := d.renamePath, entries[index].Name()
+		if entries[index].IsDir() {
+			movePath = d.moveFiles
+		}
+		err = movePath(filepath.Join(oldPath, name), filepath.Join(newPath, name))
+	}
+	if err == nil {
+		err = durable.SyncDirectory(newPath)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Remove(oldPath)
 }
 
 // List implements SetAsideStates. The names are paths.

@@ -87,9 +87,14 @@ func Run(ctx context.Context, configPath string) error {
 		return p.adviseReplacement(err)
 	}
 	defer p.directory.file.Close()
+	reserve := newStartReserve(config.Directory, int64(config.JournalSize))
+	if err := reserve.releaseIfFull(); err != nil {
+		return p.adviseReplacement(err)
+	}
 	if err := p.directory.prepareState(); err != nil {
 		return p.adviseReplacement(err)
 	}
+	go reserve.createWithRetry(ctx)
 	p.ioErrorCount, _ = strconv.Atoi(os.Getenv(ioErrorCountVariable)) // 0 if it is not set
 	startedAt := time.Now()
 	if err := config.installJoinToken(); err != nil {

@@ -8,7 +8,6 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/storage/device"
-	"stripeseal/internal/testing/knownbug"
 )
 
 // slowReadFile delays each read, so that concurrent ones are queued together.
@@ -124,44 +123,77 @@ func (n *testNode) requireDiskInService() {
 	}
 }
 
-func TestKnownBugUnreadableLabelFailsTheDiskAtItsStart(t *testing.T) {
-	knownbug.ExpectFailure(t, "the disk is out of service: .*input/output error", func(t *testing.T) {
-		runSimulation(t, 1, 1, func(n *testNode) {
-			n.start()
-			n.writeRange(0, 3)
-			n.crash()
-			n.addBadSectors(0, labelSize)
-			n.start()
-			n.sleep(time.Minute)
-			n.requireDiskInService()
-			n.requireMissingCount(makeIDs(0, 3), 0)
-		})
+func TestUnreadableLabelIsRewrittenAtTheStart(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
+		n.writeRange(0, 3)
+		n.crash()
+		n.addBadSectors(0, labelSize)
+		n.start()
+		n.sleep(time.Minute)
+		n.requireDiskInService()
+		n.requireMissingCount(makeIDs(0, 3), 0)
+		if _, err := ReadLabel(n.openChunkFile()); err != nil {
+			t.Errorf("the label is still unreadable: %v", err)
+		}
 	})
 }
 
-// checkRebuildWithBadSectors rebuilds a slot table with count bad sectors from the start of the first chunk.
-func checkRebuildWithBadSectors(t *testing.T, count int64) {
+func TestUnreadableLabelIsKeptWithoutAMatchingTable(t *testing.T) {
 	runSimulation(t, 1, 1, func(n *testNode) {
-		const chunkCount = maxBadSectorCount + 2
 		n.start()
-		n.writeRange(0, chunkCount)
-		offset := n.findOffset(0)
+		n.writeRange(0, 3)
 		n.crash()
-		n.addBadSectors(offset, count*device.BlockSize)
+		n.addBadSectors(0, labelSize)
+		n.ssd = device.NewMemoryDisk()
+		n.start()
+		n.sleep(time.Minute)
+		if _, err := ReadLabel(n.openChunkFile()); err == nil || n.store.GetStatus().Disks[0].State != DiskFailed {
+			t.Errorf("the disk is %s, and its label reads with error %v; expected it failed and unchanged", n.store.GetStatus().Disks[0], err)
+		}
+	})
+}
+
+// rebuildWithBadSectors rebuilds a slot table after addBadSectors, which gets the offset of each chunk.
+func rebuildWithBadSectors(t *testing.T, addBadSectors func(n *testNode, offsets []int64), check func(n *testNode)) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
+		n.writeRange(0, rebuiltChunkCount)
+		offsets := make([]int64, rebuiltChunkCount)
+		for index := range offsets {
+			offsets[index] = n.findOffset(index)
+		}
+		n.crash()
+		addBadSectors(n, offsets)
 		n.ssd = device.NewMemoryDisk()
 		n.start()
 		n.sleep(time.Second)
-		n.requireDiskInService()
-		n.requireChunk(chunkCount-1, fullLength)
+		check(n)
 	})
 }
 
-func TestRebuildSkipsABadRegion(t *testing.T) {
-	checkRebuildWithBadSectors(t, maxBadSectorCount)
+const rebuiltChunkCount = maxBadSectorCount + 2
+
+func TestRebuildSkipsExactlyABadRegion(t *testing.T) {
+	for _, lostCount := range []int{1, 2, 7, 33, maxBadSectorCount + 1} {
+		rebuildWithBadSectors(t, func(n *testNode, offsets []int64) { n.addBadSectors(offsets[0], offsets[lostCount]-offsets[0]) }, func(n *testNode) {
+			n.requireDiskInService()
+			n.requireMissingCount(makeIDs(0, rebuiltChunkCount), lostCount)
+			n.requireChunk(rebuiltChunkCount-1, fullLength)
+		})
+	}
 }
 
-func TestKnownBugRebuildFailsTheDiskAfterTooManyBadSectors(t *testing.T) {
-	knownbug.ExpectFailure(t, "the disk is out of service: .*input/output error", func(t *testing.T) {
-		checkRebuildWithBadSectors(t, maxBadSectorCount+1)
-	})
+func TestRebuildFailsTheDiskOnlyAfterTooManySeparateBadSectors(t *testing.T) {
+	for badCount, expected := range map[int]DiskState{maxBadSectorCount: DiskOK, maxBadSectorCount + 1: DiskFailed} {
+		rebuildWithBadSectors(t, func(n *testNode, offsets []int64) {
+			for _, offset := range offsets[:badCount] {
+				n.addBadSectors(offset, device.BlockSize)
+			}
+		}, func(n *testNode) {
+			if status := n.store.GetStatus().Disks[0]; status.State != expected {
+				t.Errorf("the disk is %s with %d bad sectors, expected state %v", status, badCount, expected)
+			}
+		})
+	}
 }

@@ -93,6 +93,11 @@ func (o *diskOpening) inspectDisk(onOpen func(device.File)) (err error) {
 		onOpen(d.file)
 		d.label, d.initialTrailer, err = readLabelAndTrailer(d.file)
 		d.storedLabel.trailer = d.initialTrailer
+		if device.IsIOError(err) {
+			if original, isFound := d.recoverUnreadableLabel(); isFound {
+				d.label, o.isLabelRecovered, err = original, true, nil
+			}
+		}
 	}
 	if errors.Is(err, ErrNoLabel) && !d.needsNewFile() {
 		if original, hasChunks, recoveryErr := d.recoverLabel(d.planLabel(d.file.Size())); hasChunks || recoveryErr != nil {

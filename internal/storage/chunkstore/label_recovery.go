@@ -46,6 +46,18 @@ func (d *capacityDisk) recoverLabel(planned Label) (original Label, hasChunks bo
 	return original, true, err
 }
 
+// recoverUnreadableLabel returns the label of a disk whose first block is a bad sector. Only a slot table of this node
+// that locates one of the disk's chunks shows its owner.
+func (d *capacityDisk) recoverUnreadableLabel() (original Label, isFound bool) {
+	original = d.planLabel(d.file.Size())
+	var err error
+	if original.DiskID, isFound, err = d.findMatchingTable(original); err != nil || !isFound {
+		return Label{}, false
+	}
+	// After an outage of the whole device the label is intact, and has fields that nothing else records.
+	return original, device.IsIOError(d.file.ReadAt(make([]byte, labelSize), 0, device.CauseScrub))
+}
+
 // isDamagedCopy requires that stored has the checksum of expected or all of its fields. The label of
 // another node has neither.
 func isDamagedCopy(stored, expected []byte) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"stripeseal/internal/storage/device"
 )
@@ -11,8 +12,13 @@ import (
 // maxScanWindowSize is the largest read of a search for headers.
 const maxScanWindowSize = 1 << 20
 
-// maxBadSectorCount is the number of unreadable positions that one scan skips. The next one ends it with an error.
-const maxBadSectorCount = 64
+// A read of a bad sector can take seconds.
+const (
+	// maxBadSectorCount is the number of unreadable positions that one scan tries and skips. The next one ends it with an error.
+	maxBadSectorCount = 64
+	// After minBadRegionCount consecutive unreadable blocks, a scan searches for the end of their region.
+	minBadRegionCount = 8
+)
 
 // findDataBlock returns the first block at or after block that is not a hole, or the block count.
 func findDataBlock(file device.File, label *Label, block int) (int, error) {
@@ -44,6 +50,9 @@ type blockReader struct {
 	buffer []byte
 	// badOffsets has the blocks that readStartOrZeros has skipped.
 	badOffsets []int64
+	// badSectorCount counts those that it has tried, and badRegion is the last consecutive ones.
+	badSectorCount int
+	badRegion      blockRun
 }
 
 // readStart returns the first HeaderSize bytes of block, which are valid until the next call.
@@ -66,20 +75,49 @@ func (r *blockReader) readStart(block, blockCount int) ([]byte, error) {
 // readStartOrZeros is readStart that returns zeros for a bad sector: one that is unreadable before and after a
 // successful read of the label.
 func (r *blockReader) readStartOrZeros(block, blockCount int) ([]byte, error) {
+	if block < r.badRegion.getEnd() {
+		r.badOffsets = append(r.badOffsets, getBlockOffset(block))
+		return make([]byte, HeaderSize), nil
+	}
 	buffer, err := r.readStart(block, blockCount)
 	if err != nil {
 		// The error may belong to another block of the window.
 		buffer, err = r.readStart(block, block+1)
 	}
-	// A read for a scrub bypasses the page cache.
-	if err == nil || len(r.badOffsets) == maxBadSectorCount || r.file.ReadAt(make([]byte, device.BlockSize), 0, device.CauseScrub) != nil {
+	if err == nil || r.badSectorCount == maxBadSectorCount || !r.isReadable(0) {
 		return buffer, err
 	}
 	if buffer, err = r.readStart(block, block+1); err != nil {
-		r.badOffsets = append(r.badOffsets, getBlockOffset(block))
+		r.badOffsets, r.badSectorCount = append(r.badOffsets, getBlockOffset(block)), r.badSectorCount+1
 		buffer = make([]byte, HeaderSize)
+		r.extendBadRegion(block, blockCount)
 	}
 	return buffer, nil
+}
+
+// isReadable reads for a scrub, which bypasses the page cache.
+func (r *blockReader) isReadable(offset int64) bool {
+	return r.file.ReadAt(make([]byte, device.BlockSize), offset, device.CauseScrub) == nil
+}
+
+// extendBadRegion takes an unreadable block. It finds the end of a long region with a logarithmic number of reads.
+func (r *blockReader) extendBadRegion(block, blockCount int) {
+	if r.badRegion.getEnd() != block {
+		r.badRegion = blockRun{first: block}
+	}
+	if r.badRegion.count++; r.badRegion.count < minBadRegionCount {
+		return
+	}
+	// An outage of the whole device ends the region, and then the scan.
+	isBehindRegion := func(distance int) bool {
+		offset := getBlockOffset(block + distance)
+		return block+distance >= blockCount || r.isReadable(offset) || !r.isReadable(0) || r.isReadable(offset)
+	}
+	distance := 1
+	for !isBehindRegion(distance) {
+		distance *= 2
+	}
+	r.badRegion.count += distance/2 + sort.Search(distance-distance/2-1, func(index int) bool { return isBehindRegion(distance/2 + 1 + index) })
 }
 
 // scanBlocks calls visit, in offset order, for each run with a header and, with a nil header, for

@@ -12,6 +12,8 @@ const statBlockSize = 512
 // minFreeInodeCount covers the files that a node creates at its start.
 const minFreeInodeCount = 16
 
+const lowFreeInodeCount = 256
+
 // Space is the size of a file system and the part of it that can still be allocated, in bytes.
 type Space struct {
 	Total, Free int64
@@ -21,6 +23,8 @@ type Space struct {
 	FileSystemID uint64
 	// IsOutOfInodes means that fewer than minFreeInodeCount files can be created.
 	IsOutOfInodes bool
+	// IsLowOnInodes means that fewer than lowFreeInodeCount can.
+	IsLowOnInodes bool
 }
 
 // querySpace gives no limit for a file system that does not support statfs, or reports no size.
@@ -34,7 +38,7 @@ func querySpace(statfs func(*unix.Statfs_t) error) (Space, error) {
 	}
 	return Space{
 		Total: int64(stats.Blocks * getFragmentSize(&stats)), Free: int64(stats.Bavail * getFragmentSize(&stats)),
-		IsOutOfInodes: stats.Files > 0 && stats.Ffree < minFreeInodeCount,
+		IsOutOfInodes: stats.Files > 0 && stats.Ffree < minFreeInodeCount, IsLowOnInodes: stats.Files > 0 && stats.Ffree < lowFreeInodeCount,
 	}, nil
 }
 
@@ -56,9 +60,12 @@ func (f *directFile) getFileSystemSpace() (Space, error) {
 	return space, f.describeError("fstat", err)
 }
 
-func (b *directoryBackend) getSpace() (Space, error) {
-	return querySpace(func(stats *unix.Statfs_t) error { return unix.Statfs(b.path, stats) })
+// GetPathSpace returns the present space of the file system of path.
+func GetPathSpace(path string) (Space, error) {
+	return querySpace(func(stats *unix.Statfs_t) error { return unix.Statfs(path, stats) })
 }
+
+func (b *directoryBackend) getSpace() (Space, error) { return GetPathSpace(b.path) }
 
 func (f *memoryFile) getFileSystemSpace() (Space, error) {
 	space := Space{Total: unlimitedSpace, Free: unlimitedSpace}

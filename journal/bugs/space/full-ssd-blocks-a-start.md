@@ -9,5 +9,13 @@
 - **Tests:** `TestFullSSDCountsAsAFailure`, `TestSSDFillFollowsTheFileSystemWhileTheJournalIsIdle`, `TestMinFreeSizePredictsANearlyFullDisk`, `TestOpenLogsItsWaitForSpace`.
   The simulation's nodes do not make the query, so only the tester's script, which mounts a small file system, covers the whole path.
 - **Cost:** one `statfs` for each report. The limit is cautious: a node with little in its journal started with 200 KiB free.
-- **Still open:** a node does not start on an SSD without any space (`TestKnownBugFullFileSystemBlocksOpen`, expected to fail), because Pebble writes a manifest at each open.
-  A reserve file was not tried: it needs room on every SSD, and the program that filled the disk can take what it releases.
+
+## The start itself
+
+- **Cause:** Pebble writes a manifest at each open, and waits for the space.
+- **Fix:** `start-reserve/` has 32 files with 1/256 of `journal_size`, at least 1 MiB. A start that finds less free space, or no inodes, removes it first.
+- **Run:** five processes on file systems without any free byte, and then without any inode. d058243f served nothing after a restart. The fix served reads and deletes after each of three restarts, which took 70 to 80 KiB each.
+- **What failed first:** with free bytes but no inodes, the node created the reserve again at once. It now needs 256 free inodes for that.
+- **Test:** `TestStartReserveIsReleasedOnlyOnAFullFileSystem`. The whole path needs a mount, so only the run covers it.
+- **Cost:** that space, written once.
+- **Still open:** a program that goes on writing takes the released space (`TestKnownBugFullFileSystemBlocksOpen`). An open without any write would need a read-only node. So `status` still counts a full SSD as a failure.
