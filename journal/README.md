@@ -545,6 +545,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 ### purge
 
+- [The control group of a backup kept the names of purged slides (O20)](bugs/purge/control-group-keeps-incomplete-slides.md)
 - [A correct purge exited with 4](bugs/purge/correct-purge-exits-with-4.md)
 - [A denied purge had erased retained tiles, or aborted uploads](bugs/purge/denied-purge-has-effects.md)
 - [One hung SSD blocked a purge, and every later one (F10)](bugs/purge/hung-ssd-blocks-purge.md)

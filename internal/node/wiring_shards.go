@@ -2,8 +2,11 @@ package node
 
 import (
 	"cmp"
+	"context"
 
+	"stripeseal/client"
 	"stripeseal/internal/base/admission"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/shard"
 	"stripeseal/internal/shard/compaction"
@@ -57,6 +60,22 @@ func (n *Node) createShardService(sources *chunkSources) {
 		SplitLoad:             config.SplitLoad,
 		Objects:               n.collector,
 		HasCurrentCredentials: n.Agent.HasCurrentCredentials,
+		PurgeFollowers:        n.purgeFollowers,
+	})
+}
+
+// purgeFollowers keeps the slides that still have tiles, which a failover must name.
+func (n *Node) purgeFollowers(bucket string, prefixes []string) ([]clustermap.NodeID, error) {
+	return n.Agent.PurgeFollowers(bucket, prefixes, func(slides []string) (empty []string, _ error) {
+		for _, slide := range slides {
+			page, err := n.Client.List(context.Background(), bucket, client.ListOptions{Prefix: slide, Limit: 1})
+			if err != nil {
+				return nil, err
+			} else if len(page.Tiles) == 0 {
+				empty = append(empty, slide)
+			}
+		}
+		return empty, nil
 	})
 }
 

@@ -115,6 +115,7 @@ func (r *shardReplica) StartLeading(termNumber, _ uint64) {
 	started.writer = &tileWriter{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
 	started.feed = feed.Start(term, service.ChangeLogLimits, service.feedSlots)
 	started.writer.spanningSlides, started.jobs.Purger.PurgeFeed = started.feed.Spanning, started.feed.PurgeNames
+	started.jobs.Purger.PurgeFollowers = service.PurgeFollowers
 	started.writer.publisher, started.writer.recentDeletes = started.feed.Publisher, &r.recentDeletes
 	started.writer.orderer = service.ordering.NewOrderer(term, started.catalog)
 	r.state.RLock()

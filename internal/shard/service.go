@@ -64,6 +64,8 @@ type Config struct {
 	Objects  *object.Collector
 	// HasCurrentCredentials is that of control.Agent.
 	HasCurrentCredentials func() bool
+	// PurgeFollowers is that of jobs.Purger.
+	PurgeFollowers func(bucket string, prefixes []string) (pending []clustermap.NodeID, _ error)
 	// GetDiskTraffic describes this node's capacity disks.
 	GetDiskTraffic func() compaction.DiskTraffic
 	// ExportMap returns the cluster map for a checkpoint.

@@ -56,6 +56,8 @@ type group struct {
 	requestIDs []protocol.RequestID
 	counters   counterTable
 	followers  followerTable
+	// appliedIndex is that of the last entry that this process has applied or loaded.
+	appliedIndex uint64
 	// parts is the beginning of a command that takes several entries.
 	parts  [][]byte
 	leader *leader
@@ -72,6 +74,12 @@ func (g *group) getState() *state {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.state
+}
+
+func (g *group) getAppliedIndex() uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.appliedIndex
 }
 
 func (g *group) getCounters() counterTable {
@@ -94,7 +102,7 @@ func appendDecoded[T any](records *[]T, value []byte) error {
 }
 
 // Load implements replication.StateMachine.
-func (g *group) Load(uint64) ([]replication.PayloadRef, error) {
+func (g *group) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 	iterator, err := g.agent.config.Store.NewIterator(StateSpan)
 	if err != nil {
 		return nil, err
@@ -136,6 +144,7 @@ func (g *group) Load(uint64) ([]replication.PayloadRef, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.state, g.requestIDs, g.counters, g.parts, g.followers = loaded, requestIDs, nil, parts, followers
+	g.appliedIndex = appliedIndex
 	for _, record := range counters {
 		g.counters.set(record)
 	}
@@ -155,6 +164,7 @@ func (g *group) Apply(entries []replication.Entry, batch kv.Batch) error {
 		if err != nil {
 			return fmt.Errorf("apply entry %d of the control group: %w", entry.Index, err)
 		}
+		g.appliedIndex = entry.Index
 		if g.leader != nil && g.leader.term == decoded.Term {
 			g.leader.finishProposal(decoded.Sequence)
 		}

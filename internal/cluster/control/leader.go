@@ -201,6 +201,8 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		err = l.commitBackupChange(request.Admin)
 	case request.Follower != nil:
 		response.Follower, err = l.commitFollower(request.Follower)
+	case request.FollowerPurge != nil:
+		response.FollowerPurge, err = l.purgeFollowers(request.FollowerPurge)
 	case request.Admin != nil:
 		plan := func(current *state) (*delta, error) {
 			if err := l.checkMinorityChange(current, request); err != nil {

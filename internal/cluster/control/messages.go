@@ -58,6 +58,8 @@ type leaderRequest struct {
 	Counters     []NodeCounters            `json:"counters,omitempty"`
 	Recovery     *recoveryRequest          `json:"recovery,omitempty"`
 	Follower     *protocol.FollowerRequest `json:"follower,omitempty"`
+	// FollowerPurge needs feature level 4.
+	FollowerPurge *followerPurge `json:"follower_purge,omitempty"`
 	// HasNodeSecret means that the sender of Admin has authenticated as a node.
 	HasNodeSecret bool `json:"has_node_secret,omitempty"`
 	// RenewedBucket is that of protocol.GetMapRequest.
@@ -85,6 +87,7 @@ type leaderResponse struct {
 	Delta         *delta               `json:"delta,omitempty"`
 	Counters      []CounterRecord      `json:"counters,omitempty"`
 	Follower      *clustermap.Follower `json:"follower,omitempty"`
+	FollowerPurge followerPurgeResult  `json:"follower_purge,omitzero"`
 }
 
 // AdminAction selects what an AdminRequest does.

@@ -37,6 +37,8 @@ type Purger struct {
 	*environment
 	// PurgeFeed removes purged names from the records of the change feed. It is set before the first purge.
 	PurgeFeed func(bucket string, prefixes tile.PrefixSet) error
+	// PurgeFollowers erases the names of the empty slides under prefixes from the control group. It is set like PurgeFeed.
+	PurgeFollowers func(bucket string, prefixes []string) (pending []clustermap.NodeID, _ error)
 
 	reclaimer    *Reclaimer
 	checkpointer *Checkpointer
@@ -95,7 +97,8 @@ func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRe
 			if err := p.purgeVersions(request, p.erasedSegments); err != nil {
 				return fmt.Errorf("remove the retained tiles: %w", err)
 			}
-			pending, err = p.runPurge(newPurgeTarget(request.Bucket, request.Prefixes...), &counts, p.redactAuditLog(auditLog, request))
+			pending = slices.Concat(p.redactAuditLog(auditLog, request), p.purgeControlGroup(request))
+			pending, err = p.runPurge(newPurgeTarget(request.Bucket, request.Prefixes...), &counts, pending)
 			return err
 		}, finish: func(err error) {
 			progress.err, progress.response = err, protocol.PurgeResponse{PendingNodes: pending, PurgeCounts: counts}
@@ -104,6 +107,20 @@ func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRe
 	response := progress.response
 	response.IsFirstPoll = isFirstPoll
 	return &response, nil
+}
+
+// purgeControlGroup returns the nodes on which a backup's followers may still name a purged slide. A purge asks every shard, so the first one does that.
+func (p *Purger) purgeControlGroup(request *protocol.PurgeRequest) []clustermap.NodeID {
+	current := p.term.Maps.GetMap()
+	if backup := current.Buckets[request.Bucket].Backup; p.state.GetRange().Start != "" || !current.HasLevel(clustermap.Level4) || backup.Version == 0 && backup.ResetAt.IsZero() {
+		return nil
+	}
+	pending, err := p.PurgeFollowers(request.Bucket, request.Prefixes)
+	if err != nil {
+		p.term.Logger.Warn("a purge cannot remove names from the state of the followers", "error", err)
+		return current.Control.Nodes
+	}
+	return pending
 }
 
 // runPurge returns the nodes that may still hold purged bytes, pending included. It sets counts.
