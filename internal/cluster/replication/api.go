@@ -172,6 +172,8 @@ type Replica interface {
 	HasSSDSpace() bool
 	// GetSpareSSDSize returns the bytes by which the index may grow before this node's SSD is nearly full.
 	GetSpareSSDSize() int64
+	// GetJournalCapacity returns the size of this node's journal.
+	GetJournalCapacity() int64
 	// CheckIndexBacklogs returns ErrOverloaded while uploads should wait for the index of a member. It takes no lock.
 	CheckIndexBacklogs() error
 	// ApplyDeferred starts the apply of the committed entries, which a follower defers for up to half a second. It takes no lock.

@@ -27,6 +27,9 @@ func (r *replica) HasSSDSpace() bool {
 // GetSpareSSDSize implements Replica.
 func (r *replica) GetSpareSSDSize() int64 { return r.host.journal.GetUsage().SpareSize }
 
+// GetJournalCapacity implements Replica.
+func (r *replica) GetJournalCapacity() int64 { return r.host.journal.GetUsage().Capacity }
+
 // handOverIfSSDIsFull moves the leadership to a voter whose SSD has space, since the leader's index may stall.
 func (r *replica) handOverIfSSDIsFull(tick int64) {
 	if !r.host.getSpace().isSSDNearlyFull() {

@@ -66,6 +66,9 @@ func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure
 	geometry, err := s.term.Stripes.ChooseGeometry(device.CauseSeal)
 	s.isBacklogBlocked = isUnderPressure && (err != nil || errors.Is(s.runner.getSealError(), stripe.ErrTooFewNodes))
 	s.pressure.observe(refusal, err == nil && s.runner.getSealError() == nil && s.runner.countRunning(jobSeal) == 0, s.term.Now())
+	if s.pressure.halvingCount > 0 {
+		s.pressure.shareBytes = getJournalShare(clusterMap, s.term.Replica.GetJournalCapacity())
+	}
 	s.updateStagingLimit(errors.Is(err, stripe.ErrTooFewNodes) && !errors.Is(err, chunkstore.ErrFull))
 	if err != nil {
 		geometry, _ = segment.ChooseGeometry(len(clusterMap.Nodes), len(clusterMap.Nodes))
@@ -76,7 +79,7 @@ func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure
 	threshold := s.window.getSize(limits, s.term.Now())
 	s.activeThreshold = s.window.getActiveSize(limits, s.term.Now())
 	if isUnderPressure && s.threshold > 0 {
-		threshold = max(s.threshold/pressureDivisor, s.pressure.getLimits(limits).getMinBytes())
+		threshold = max(s.threshold/pressureDivisor, s.pressure.getMinBytes(limits))
 	}
 	if threshold != s.threshold || !isSealDue(s.state.GetTotals().StagedBytes, s.state.GetTotals().StagedCount, threshold, s.stripeCapacity) {
 		s.threshold, s.retryBytes = threshold, 0
@@ -238,6 +241,7 @@ func (s *Sealer) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liv
 		s.threshold = s.window.getSize(limits, s.term.Now())
 	}
 	threshold, pressureLimits := s.threshold, s.pressure.getLimits(limits)
+	allowsPadding := s.isUnderPressure && s.pressure.getMinBytes(limits) < pressureLimits.getMinBytes()
 	s.runner.unlock()
 	if !isSealDue(sumSizes(tiles), len(tiles), threshold, limits.getCapacity()) {
 		return nil
@@ -253,7 +257,11 @@ func (s *Sealer) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liv
 	if stripes := s.packAuditSeparately(tiles, limits, isEnough); len(stripes) > 0 {
 		return stripes
 	}
-	return packOlderSlides(tiles, limits, isEnough)
+	stripes := packOlderSlides(tiles, limits, isEnough)
+	if len(stripes) == 0 && allowsPadding {
+		stripes, _ = packRest(nil, tiles, limits)
+	}
+	return stripes
 }
 
 func (s *Sealer) sealTiles(tiles []*liveTile, limits stripeLimits) error {
