@@ -373,6 +373,8 @@ Each entry describes the code at its time, so older ones have earlier package pa
 ### completion
 
 - [An abandoned tar upload completed a later change of a slide that spans shards](bugs/completion/abandoned-archive-hides-a-change.md)
+- [An abandoned marker completed an image whose descriptor or named level had changed since](bugs/completion/abandoned-marker-ignores-image-parts.md)
+- [The expiry of indexed descriptors left their images complete](bugs/completion/expired-descriptor-ends-no-completion.md)
 - [A restarted reader of the feed missed deletes](bugs/completion/feed-readers-missed-deletes.md)
 - [`upgrade finalize` completed slides whose tiles had been deleted](bugs/completion/finalization-completed-slides-after-deletes.md)
 - [`upload` accepted an IIIF pyramid without a tiny edge tile, and a cut ImageJ TIFF](bugs/completion/iiif-edge-tile-and-imagej-stack.md)

@@ -20,6 +20,7 @@ func (s *Service) addFeedHandlers() {
 	handleFeed(s, rpc.MethodDescribeSlides, getSlides, feed.Slides.Describe)
 	handleFeed(s, rpc.MethodDescribeSlidePart, getSlides, feed.Slides.DescribePart)
 	handleFeed(s, rpc.MethodCompleteSlidePart, getPublisher, (*feed.Publisher).CompletePart)
+	handleFeed(s, rpc.MethodCheckLateMarker, func(current *leader) markerWriter { return markerWriter{current.writer} }, markerWriter.checkImagePart)
 }
 
 // handleFeed is handle for a method of the change feed. It authorizes the requests that clients may send.

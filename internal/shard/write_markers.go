@@ -6,6 +6,7 @@ import (
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/feed"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
@@ -16,6 +17,9 @@ import (
 // A marker completes exactly the state that its slide had at the marker's fence, or nothing. If the slide has changed
 // since then, the fence is stale. Once a fence from after the marker's first arrival is stale too, the change is
 // concurrent with the call, and the marker is stored as if it had preceded that change.
+
+// maxNotedSlideCount bounds the calls of NoteLateUpload for one write, since each may scan the leader's recent changes.
+const maxNotedSlideCount = 16
 
 // markerWriter is the stages of a write that concern its markers.
 type markerWriter struct{ *tileWriter }
@@ -56,6 +60,12 @@ func (w markerWriter) prepareMarkers(write *state.WriteOperation, precondition *
 		for index := 0; err == nil && index < len(parts.HiddenChangeTimes); index++ {
 			err = w.orderer.CheckLateMarker(precondition, slide, parts.HiddenChangeTimes[index], isUpload)
 		}
+		if err == nil && isUpload {
+			err = w.orderer.CheckHiddenChanges(precondition, slide, parts.InheritedChangeAt)
+		}
+		if err == nil {
+			err = w.spanningSlides.CheckImageParts(slide, precondition, isUpload)
+		}
 		if err != nil {
 			return err
 		}
@@ -77,21 +87,42 @@ func (w markerWriter) prepareMarkers(write *state.WriteOperation, precondition *
 	return sequencer.VisitInParallel(w.term.Scheduler, guarded, 1, w.spanningSlides.CompleteOtherParts)
 }
 
-// noteHiddenChanges precedes an upload that may be abandoned. Its call may go on to put the marker of a slide in another
-// shard, which sees only the time of the last change here. So the changes that it must not complete are noted first.
+// noteHiddenChanges precedes an upload that may be abandoned. Its call may go on to put the marker of a slide, whose
+// leader sees only the last changes. So the changes that it must not complete are noted first.
 func (w markerWriter) noteHiddenChanges(write *state.WriteOperation, precondition *sequencer.WritePrecondition) error {
 	isVisited := map[string]bool{"": true}
 	for _, mutation := range write.Mutations {
 		name := tile.GetSlide(mutation.Key)
 		slide := tile.NewRoutingKey(write.Bucket, name)
-		if !isVisited[name] && w.spanningSlides.HasPartWithoutMarker(slide) && w.orderer.CheckLateMarker(precondition, slide, 0, true) != nil {
-			if err := w.spanningSlides.NoteHiddenChange(slide, precondition.GetStartedAt()); err != nil {
-				return err
+		var err error
+		switch {
+		case isVisited[name]:
+		case w.spanningSlides.HasPartWithoutMarker(slide):
+			if w.orderer.CheckLateMarker(precondition, slide, 0, true) != nil {
+				err = w.spanningSlides.NoteHiddenChange(slide, precondition.GetStartedAt())
 			}
+		case len(isVisited) <= maxNotedSlideCount && w.term.State.GetRange().Contains(slide+tile.CompletionMarker):
+			err = w.orderer.NoteLateUpload(precondition, slide)
+		}
+		if err != nil {
+			return err
 		}
 		isVisited[name] = true
 	}
 	return nil
+}
+
+// checkImagePart serves rpc.MethodCheckLateMarker.
+func (w markerWriter) checkImagePart(request *feed.LatePartRequest) (none struct{}, err error) {
+	bucket, _ := request.Part.Split()
+	marker := request.Marker.NewPrecondition(bucket, w.term.Now())
+	return none, w.term.ReadConfirmed(func() error {
+		err := w.orderer.CheckImagePart(marker, request.Part, request.Marker.IsUpload)
+		if own := w.term.State.GetRange(); !own.Contains(request.Start) || own.End != "" && own.End < request.End {
+			return codec.ErrWrongShard
+		}
+		return err
+	})
 }
 
 // checkMarkers keeps the markers of write from completing changed, and the slides that have changed in this shard

@@ -304,9 +304,7 @@ Nobody attacked the fixes of the last finds: the failback's revocations, the att
 **From reading:**
 
 - A feed reader with a prefix can share the slot of those that catch up. With `changes --event`, the hourly repeat can print a stale line. A socket as its output gets no protection of the cursor.
-- A synced read of the feed can miss an image's `changed` event until the next publication, if its marker's shard fails one [during that round](completion/images-end-slowly-while-the-feed-is-down.md).
 - A reader that compares only names keeps the old keys of a slide that an outage has folded into `purged`, and that was then written again.
-- The expiry of indexed `.dzi` files may not end their images' completions.
 - The limits of concurrent restores, prefix deletes and JSON calls on a node are estimates.
 
 **Not run:** wrong clocks on processes, Lightning by a tester, the CRT client, `haproxy.cfg` with lost responses, the rotation of secrets, and restores over an audit log of gigabytes.

@@ -5,7 +5,7 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | Row | State | Journal | Case |
 |---|---|---|---|
 | `upload` completes two specimens, or a deleted slide | Fixed | [upload-completed-mixed-or-deleted-slide](completion/upload-completed-mixed-or-deleted-slide.md) | Passes |
-| A marker completes a later change, or is acknowledged early | Fixed. An abandoned archive still can if a leader changes between its tile and its marker; storing that evidence was not tried. | [marker-completed-a-later-change](completion/marker-completed-a-later-change.md), [abandoned-archive-hides-a-change](completion/abandoned-archive-hides-a-change.md) | Passes |
+| A marker completes a later change, or is acknowledged early | Fixed, also across changes of leaders and for the parts of an image. A delayed marker of the Go client can still complete a change of a part. | [abandoned-marker-ignores-image-parts](completion/abandoned-marker-ignores-image-parts.md), [marker-completed-a-later-change](completion/marker-completed-a-later-change.md), [abandoned-archive-hides-a-change](completion/abandoned-archive-hides-a-change.md) | Passes |
 | O8: missing or truncated tiles, and a JPEG cut after its thumbnail | Fixed | [upload-accepts-unknown-as-finished](completion/upload-accepts-unknown-as-finished.md), [iiif-edge-tile-and-imagej-stack](completion/iiif-edge-tile-and-imagej-stack.md), [upload-judges-by-short-lists](completion/upload-judges-by-short-lists.md) | Passes |
 | MRXS, VSI, Zoomify, IIIF and DICOMDIR without their pixels | Fixed. MRXS and VSI have run only on synthetic files. | [upload-completes-directory-without-pixels](completion/upload-completes-directory-without-pixels.md) | Passes |
 | `--watch` completes before the marker, or a partial copy | Fixed. A part that is a valid slide by itself is proved impossible to tell. | [watch-completes-during-copy](completion/watch-completes-during-copy.md), [partial-copy-is-a-valid-slide](completion/partial-copy-is-a-valid-slide.md) | Passes |
@@ -17,6 +17,8 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | `--cursor-file` is saved before a piped job has processed anything | Fixed for a job that reads line by line. A pipe does not show what a reader has done with lines that it has read ahead. | [feed-readers-missed-deletes](completion/feed-readers-missed-deletes.md) | None |
 | Python's `require_complete` | Fixed, except for a descriptor that is replaced within 250 ms of its marker | [python-require-complete](completion/python-require-complete.md) | Passes |
 | A changed descriptor or a deleted level leaves the image complete | Fixed, except within 250 ms of the marker. An order without clocks was built for descriptors, and broke ordinary batches. | [image-stays-complete-after-a-part-changes](completion/image-stays-complete-after-a-part-changes.md) | None; `image_parts_test.go` |
+| The expiry of indexed descriptors ends no completion | Fixed | [expired-descriptor-ends-no-completion](completion/expired-descriptor-ends-no-completion.md) | None; `image_parts_test.go` |
+| Copies compare no descriptor or named level | Fixed | [copies-ignore-image-parts](transfer/copies-ignore-image-parts.md) | The tester's scripts pass |
 | `--watch` ignores slides, or is starved | Fixed | [watch-is-starved](completion/watch-is-starved.md) | Passes |
 | `--watch` uploads a purged slide again | Fixed | [watch-uploads-erased-slide](completion/watch-uploads-erased-slide.md), [watch-forgets-erased-slide](completion/watch-forgets-erased-slide.md) | The tester's script passes |
 | Valid uploads fail, the example job crashes, and a temporary name is skipped with 0 | Fixed | [upload-fails-on-slow-link](completion/upload-fails-on-slow-link.md), [upload-accepts-unknown-as-finished](completion/upload-accepts-unknown-as-finished.md), [watch-completes-during-copy](completion/watch-completes-during-copy.md) | Passes |
@@ -35,8 +37,3 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 ## Not reproduced
 
 A tester (a model) suspected that a numbered Zoomify slide in a marked directory counts as tiles of other uploads. Six such layouts of Zoomify and IIIF uploaded and completed twice each, without that notice. Deeper nestings were not tried.
-
-## Not tried
-
-By a tester's and my reading, the delete of a whole block of indexed `.dzi` files, as by an expiry, is one change without keys, and ends no completion. A rule that covers those files normally covers their tiles too, whose expiry does.
-`finishBlockDelete` would have to report each key of such a block, from level 4.

@@ -16,10 +16,11 @@ import (
 // Outbox has the changes of a shard that the change log may lack, in one record for each log entry. The apply
 // writes them together with the tiles. They stay in their shard when that splits.
 //
-// Only GetLastIndex and VisitChanges may be called outside the apply.
+// Only GetLastIndex, GetLastChangeTime and VisitChanges may be called outside the apply.
 type Outbox struct {
 	records   recordSequence
 	lastIndex atomic.Uint64
+	changedAt atomic.Int64
 	// firstIndex is the least entry that is not released.
 	firstIndex uint64
 
@@ -39,6 +40,7 @@ func NewOutbox(store kv.Store, id clustermap.ShardID) *Outbox {
 // Load reads at most one record.
 func (o *Outbox) Load(appliedIndex uint64) error {
 	o.firstIndex, o.writtenIndex = 0, 0
+	o.changedAt.Store(0)
 	defer o.FinishApply()
 	return o.records.visitRange(0, math.MaxUint64, func(index uint64, _ *wire.Reader) bool {
 		o.firstIndex, o.writtenIndex = index, appliedIndex
@@ -62,6 +64,9 @@ func (o *Outbox) Release(index uint64) {
 
 // Add takes the changes in log order.
 func (o *Outbox) Add(change tileindex.Change) {
+	if change.Time > o.changedAt.Load() {
+		o.changedAt.Store(change.Time)
+	}
 	if change.Position.Index < o.firstIndex {
 		return
 	}
@@ -117,6 +122,9 @@ func (o *Outbox) FinishApply() { o.lastIndex.Store(o.writtenIndex) }
 
 // GetLastIndex returns an applied entry after which none has a change. It is 0 if the outbox is empty.
 func (o *Outbox) GetLastIndex() uint64 { return o.lastIndex.Load() }
+
+// GetLastChangeTime returns the latest Time of the changes since Load, or 0.
+func (o *Outbox) GetLastChangeTime() int64 { return o.changedAt.Load() }
 
 // VisitChanges visits the changes of the entries from first through last, without their positions. It stops before the
 // entry with which their keys would exceed maxBytes, unless that is the first with a change. It returns the entry

@@ -66,6 +66,8 @@ type SlideParts struct {
 	ChangedAt int64
 	// HiddenChangeTimes has the SlideState.HiddenChangeAt of each other part that has one.
 	HiddenChangeTimes []int64
+	// InheritedChangeAt is the latest SlideState.InheritedChangeAt of the other parts.
+	InheritedChangeAt int64
 	// ReadBy is a sequence since which they have not changed.
 	ReadBy uint64
 	// ChangedAfter, unless 0, is a sequence after which one of them has changed.
@@ -99,6 +101,7 @@ func (s *SpanningSlides) ReadParts(slide tile.RoutingKey) (*SlideParts, error) {
 		return nil, newPartsError(err)
 	}
 	for _, other := range found.others {
+		found.InheritedChangeAt = max(found.InheritedChangeAt, other.InheritedChangeAt)
 		if found.ChangedAt = max(found.ChangedAt, other.ChangedAt); other.HiddenChangeAt != 0 {
 			found.HiddenChangeTimes = append(found.HiddenChangeTimes, other.HiddenChangeAt)
 		}
@@ -116,7 +119,7 @@ func (s *SpanningSlides) HasPartWithoutMarker(slide tile.RoutingKey) bool {
 // NoteHiddenChange makes the last change of slide its SlideState.HiddenChangeAt, unless that change is from startedAt on.
 func (s *SpanningSlides) NoteHiddenChange(slide tile.RoutingKey, startedAt time.Duration) error {
 	term := s.slides.term
-	changedAt, err := term.Index.FindChangeTime(slide)
+	changedAt, _, err := term.Index.FindChangeTime(slide)
 	if err != nil {
 		return err
 	}

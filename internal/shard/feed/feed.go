@@ -39,7 +39,10 @@ func Start(term *leadership.Term, limits LogLimits, slots ReadSlots) *Feed {
 		Spanning: &SpanningSlides{slides: slides, readings: map[tile.RoutingKey]partsReading{}},
 		Publisher: &Publisher{
 			term: term, slides: slides, outbox: term.State.GetOutbox(), maxBacklogSize: limits.OutboxSize,
-			images:  &imageParts{term: term, added: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1), changedAt: map[tile.RoutingKey]tileindex.ChangeSpans{}},
+			images: &imageParts{
+				term: term, added: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1),
+				changedAt: map[tile.RoutingKey]tileindex.ChangeSpans{}, calledShards: map[clustermap.ShardID]uint64{},
+			},
 			changed: scheduler.NewSignal(), urgent: scheduler.NewSignal(), lock: sched.NewSemaphore(scheduler, 1),
 		},
 		Log: &LogServer{

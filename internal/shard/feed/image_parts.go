@@ -15,6 +15,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
@@ -35,6 +36,9 @@ type imageParts struct {
 	mutex sync.Mutex
 	// changedAt has the changes of the parts of each pending image.
 	changedAt map[tile.RoutingKey]tileindex.ChangeSpans
+	// calledShards has the shards that may not have published an ended completion, each with callCount at its last call.
+	calledShards map[clustermap.ShardID]uint64
+	callCount    uint64
 }
 
 // addChanges takes batch.changedImages.
@@ -65,7 +69,7 @@ func (p *imageParts) run() {
 	}
 }
 
-// endPendingCompletions returns nil once the change log has the effects of all earlier calls of addChanges.
+// endPendingCompletions returns nil once the markers' shards have applied the effects of all earlier calls of addChanges.
 func (p *imageParts) endPendingCompletions() error {
 	if !p.lock.Acquire(context.Background(), 1, callTimeout) {
 		return protocol.NewError(protocol.StatusUnavailable, "shard %d has not ended the completions of its images within %v", p.term.ID, callTimeout)
@@ -123,8 +127,35 @@ func (p *imageParts) endCompletion(image tile.RoutingKey, spans tileindex.Change
 	})
 	if err != nil {
 		failedShards.Store(shard, err)
+		return err
 	}
-	return err
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.callCount++
+	p.calledShards[shard] = p.callCount
+	return nil
+}
+
+// flushCompletions returns nil once the change log has the effects of all earlier calls of addChanges. A marker's shard
+// may have answered the reader's own flush before it has ended a completion.
+func (p *imageParts) flushCompletions() error {
+	if err := p.endPendingCompletions(); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	shards, callCount := slices.Sorted(maps.Keys(p.calledShards)), p.callCount
+	p.mutex.Unlock()
+	return sequencer.VisitInParallel(p.term.Scheduler, shards, maxParallelCallCount, func(shard clustermap.ShardID) error {
+		if _, err := callShard[struct{}](p.term, shard, rpc.MethodFlushChanges, &FlushRequest{IsOutboxOnly: true}); err != nil {
+			return protocol.NewError(protocol.StatusUnavailable, "publish the end of an image's completion: %v", err)
+		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.calledShards[shard] <= callCount {
+			delete(p.calledShards, shard)
+		}
+		return nil
+	})
 }
 
 // isEndedBy reports whether this shard has the marker of a present or past completion that request ends. Most requests need no commit.
@@ -161,9 +192,5 @@ func (p *Publisher) CompletePart(request *tileindex.PartCompletion) (none struct
 	if isEnded, err := p.slides.isEndedBy(request); isEnded || err != nil {
 		return none, cmp.Or[error](err, codec.ErrWrongShard)
 	}
-	// A wait for another timeout would delay the caller's other images. The first successful publication includes this change.
-	if p.isFailing.Load() {
-		return none, nil
-	}
-	return none, p.publishOutbox()
+	return none, nil
 }

@@ -42,8 +42,6 @@ type Publisher struct {
 	publishedIndex, releasedIndex atomic.Uint64
 	// reportedAsOf is the argument of the last successful ReportImageChanges.
 	reportedAsOf atomic.Int64
-	// isFailing means that the last publication has failed.
-	isFailing atomic.Bool
 
 	// lock is held during a publication or a coalescing, and guards publicationCount.
 	lock             *sched.Semaphore
@@ -61,6 +59,8 @@ type FlushRequest struct {
 	IsOpening bool `cbor:"2,keyasint,omitempty"`
 	// IsReleasing also releases the outbox, so that no later leader publishes its changes again.
 	IsReleasing bool `cbor:"3,keyasint,omitempty"`
+	// IsOutboxOnly ignores End, and does not wait for the images of the shard's changes. It needs feature level 4.
+	IsOutboxOnly bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (p *Publisher) run() {
@@ -106,10 +106,10 @@ func (p *Publisher) Flush(request *FlushRequest) (none struct{}, err error) {
 	if request.IsReleasing {
 		return none, p.emptyOutbox()
 	}
-	if err := p.publishOutbox(); err != nil {
+	if err := p.publishOutbox(); err != nil || request.IsOutboxOnly {
 		return none, err
 	}
-	return none, p.images.endPendingCompletions()
+	return none, p.images.flushCompletions()
 }
 
 func (p *Publisher) emptyOutbox() error {
@@ -124,7 +124,7 @@ func (p *Publisher) checkFlush(request *FlushRequest) error {
 	term.State.RLock()
 	current, phase := term.State.GetRangeState(), term.State.GetSlideStatus().Phase
 	term.State.RUnlock()
-	if current.Keys.End != request.End {
+	if current.Keys.End != request.End && !request.IsOutboxOnly {
 		return codec.ErrWrongShard
 	}
 	// A child that has begun its import during its parent's migration needs a migration of its own.
@@ -172,11 +172,8 @@ func (p *Publisher) publishOutbox() error {
 			p.images.addChanges(pending.changedImages)
 			err = p.publishBatch(&pending)
 		}
-		if wasFailing := p.isFailing.Swap(err != nil); err != nil {
+		if err != nil {
 			return err
-		} else if wasFailing {
-			// CompletePart has not waited for the publication of its changes since the failure.
-			lastIndex = p.outbox.GetLastIndex()
 		}
 		p.publishedIndex.Store(index)
 	}

@@ -50,6 +50,8 @@ type SlideState struct {
 	Past    PastCompletion          `cbor:"9,keyasint,omitempty"`
 	// HiddenChangeAt, unless 0, is an earlier ChangedAt, which an upload that may be abandoned has replaced in this term.
 	HiddenChangeAt int64 `cbor:"10,keyasint,omitempty"`
+	// InheritedChangeAt bounds the last change before this term. Nothing shows which earlier ones it has hidden.
+	InheritedChangeAt int64 `cbor:"11,keyasint,omitempty"`
 }
 
 func (s *SlideState) getEvent() protocol.Event {
@@ -108,7 +110,8 @@ func (s Slides) readPart(slide tile.RoutingKey, keys tile.Range) (SlideState, er
 	stored, _ := s.hiddenChanges.Load(slide)
 	hiddenChangeAt, _ := stored.(int64)
 	return SlideState{
-		HiddenChangeAt: hiddenChangeAt, HasTiles: part.HasTiles, IsComplete: part.IsComplete, HasNestedSlides: part.HasNestedSlides,
+		HiddenChangeAt: hiddenChangeAt, InheritedChangeAt: s.term.BoundInheritedChange(part.ChangedAt),
+		HasTiles: part.HasTiles, IsComplete: part.IsComplete, HasNestedSlides: part.HasNestedSlides,
 		ChangedAt: part.ChangedAt, CompletedAt: part.CompletedAt, LastChange: part.LastChange.Append(nil),
 	}, err
 }

@@ -54,12 +54,14 @@ type Term struct {
 	DatedWrites sequencer.DatedWrites
 
 	startedAt time.Duration
-	stopped   sched.Event
+	// inheritedAt is changelog.Outbox.GetLastChangeTime at startedAt.
+	inheritedAt int64
+	stopped     sched.Event
 }
 
 // Start completes a term whose other exported fields are set.
 func (t *Term) Start() {
-	t.startedAt = t.Now()
+	t.startedAt, t.inheritedAt = t.Now(), t.State.GetOutbox().GetLastChangeTime()
 	t.Sequencer = sequencer.New(sequencer.Config{Scheduler: t.Scheduler, Maps: t.Maps, Governor: t.Governor, Proposer: t.Proposer, Replica: t.Replica, State: t.State, Term: t.Number, Cache: t.Payloads})
 }
 
@@ -72,6 +74,16 @@ func (t *Term) Stop() {
 
 // GetStartedAt returns the monotonic time at which the term began.
 func (t *Term) GetStartedAt() time.Duration { return t.startedAt }
+
+// BoundInheritedChange takes the last change of some tiles, and returns an upper bound of their last change before this
+// term. Both are in Unix milliseconds.
+func (t *Term) BoundInheritedChange(changedAt int64) int64 {
+	if t.inheritedAt != 0 {
+		return min(changedAt, t.inheritedAt)
+	}
+	now, _ := t.Clock.Read()
+	return min(changedAt, now.Timestamp.Add(t.startedAt-t.Now()).UnixMilli())
+}
 
 // IsStopped reports whether the term has ended.
 func (t *Term) IsStopped() bool { return t.stopped.IsSet() }

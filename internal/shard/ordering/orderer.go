@@ -44,6 +44,8 @@ type Orderer struct {
 	catalog *catalog.Registry
 	running sequencer.RunningWrites
 	retries retries.Detector
+
+	refusedUploads refusedUploads
 }
 
 // NewOrderer returns the Orderer of a term that has started.

@@ -132,7 +132,8 @@ func (g *WritePrecondition) CompareWithSignature(other *writehistory.Origin) (ag
 		return sched.Forever, true
 	}
 	// An age that includes a wait shows no slow clock, but pipelined requests of one connection share their wait.
-	isComparable := !other.MayHaveWaited || g.Signature.MayHaveWaited && g.hasSameConnection(other)
+	// Only the marker of an image is compared although it has a ticket, and the earlier writes of its client have tickets too.
+	isComparable := !other.MayHaveWaited || g.Call.HasTicket || g.Signature.MayHaveWaited && g.hasSameConnection(other)
 	// A leader's correction may be a wait too, so the ages must also agree as the gateways have measured them.
 	difference = max(difference.Abs(), (difference - other.AgeCorrection + g.AgeCorrection).Abs())
 	if isComparable && other.SignatureAge != 0 && difference <= protocol.MaxFreshSignatureAge {

@@ -144,13 +144,14 @@ func (b *BlockUpdate) RemoveBlock(key tile.RoutingKey, stamp Stamp) (block *Load
 	}
 	if !block.IsRetained() {
 		b.changesUnnamedKeys = true
-		b.update.queueAction(func(t *SlideTable) { t.removeBlock(block, stamp) })
+		hasLevel4 := b.update.HasLevel4
+		b.update.queueAction(func(t *SlideTable) { t.removeBlock(block, stamp, hasLevel4) })
 	}
 	return block, named
 }
 
 // removeBlock subtracts the tiles of block from the record of its slide, which has one if any slide does.
-func (t *SlideTable) removeBlock(block *LoadedBlock, stamp Stamp) {
+func (t *SlideTable) removeBlock(block *LoadedBlock, stamp Stamp, hasLevel4 bool) {
 	t.removedBlocks = append(t.removedBlocks, block.LastKey)
 	slide := t.findSlide(block.LastKey.GetLocality())
 	if slide == nil {
@@ -164,7 +165,7 @@ func (t *SlideTable) removeBlock(block *LoadedBlock, stamp Stamp) {
 		start = keys.End
 	}
 	if stamp != (Stamp{}) {
-		t.finishBlockDelete(slide, block, stamp)
+		t.finishBlockDelete(slide, block, stamp, hasLevel4)
 	}
 }
 

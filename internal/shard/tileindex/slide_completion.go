@@ -109,10 +109,16 @@ func (t *SlideTable) finishChange(slide *Slide, directory tile.RoutingKey, event
 	t.reportChange(change)
 }
 
-// finishBlockDelete follows the delete of all tiles of block, which are in slide.
-func (t *SlideTable) finishBlockDelete(slide *Slide, block *LoadedBlock, stamp Stamp) {
+// finishBlockDelete follows the delete of all tiles of block, which are in slide. With hasLevel4, it names each descriptor,
+// since the completion of its image must end.
+func (t *SlideTable) finishBlockDelete(slide *Slide, block *LoadedBlock, stamp Stamp, hasLevel4 bool) {
 	if !slide.HasNestedSlides && len(slide.Partitions) == 0 {
 		t.reportChange(Change{Stamp: stamp, Slide: slide.Locality, Key: slide.Locality, Flags: ChangeIsWhole | ChangeIsUrgent})
+		for key := range block.VisitEntries {
+			if hasLevel4 && strings.HasSuffix(string(key), tile.DeepZoomExtension) {
+				t.reportChange(Change{Stamp: stamp, Slide: slide.Locality, Key: key, Flags: ChangeIsUrgent})
+			}
+		}
 		return
 	}
 	event := slideEvent{record: &Record{}, stamp: stamp}

@@ -53,14 +53,15 @@ func hashEntries(entries *Reader, start tile.RoutingKey) (content SlideContent) 
 }
 
 // FindChangeTime returns an upper bound of the History.ChangedAt of slide, which needs no record. It is 0 while the slides are unknown.
-func (x Index) FindChangeTime(slide tile.RoutingKey) (changedAt int64, err error) {
+// Unless hasRecord, the changes of other slides raise it too.
+func (x Index) FindChangeTime(slide tile.RoutingKey) (changedAt int64, hasRecord bool, err error) {
 	keys := GetLocalityRange(slide)
 	err = x.ReadSlides(keys, func(reader *SlideReader) {
 		record := reader.store.findSlide(slide)
-		if record == nil {
+		if hasRecord = record != nil; !hasRecord {
 			record, _ = reader.GetSlide(slide.GetLocality())
 		}
 		changedAt = record.getHistory(keys).ChangedAt
 	})
-	return changedAt, ignoreUnknownSlides(err)
+	return changedAt, hasRecord, ignoreUnknownSlides(err)
 }

@@ -1,7 +1,9 @@
 package simtest
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,9 +13,14 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
+	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -217,6 +224,137 @@ func TestChangesOfManyPartsEndTheCompletionsWhileTheChangeLogIsDown(t *testing.T
 	})
 }
 
+var imageLayouts = [][2]string{{"a/S_files/", "a/S.dzi"}, {"b/S.zarr/", "b/S.zarr/s1/c/0/0"}}
+
+func TestAbandonedMarkerCompletesNoLaterChangeOfAPart(t *testing.T) {
+	t.Parallel()
+	for name, abandon := range map[string]func(s markedSlide, gateway *client.Client, part string) func(){
+		"paused gateway": func(s markedSlide, gateway *client.Client, _ string) func() {
+			return s.abandonMarker(gateway, false, false)
+		},
+		"proxy": func(s markedSlide, gateway *client.Client, _ string) func() {
+			return s.abandonMarker(gateway, true, false)
+		},
+		"proxy and new leaders": func(s markedSlide, gateway *client.Client, _ string) func() {
+			return s.abandonMarker(gateway, true, true)
+		},
+		"ticket": func(s markedSlide, gateway *client.Client, _ string) func() {
+			ticket, newCaller := s.issueTicket(gateway, s.getMarker().Key), s.abandonBehindProxy(true)
+			return func() {
+				s.Sleep(protocol.MaxFreshSignatureAge)
+				_, _ = gateway.Put(router.WithTicket(router.WithCaller(background, newCaller()), ticket), scratchBucket, s.getMarker())
+			}
+		},
+		"archive": func(s markedSlide, gateway *client.Client, part string) func() {
+			return s.abandonArchive(gateway, s.newTile(part+"0", 20), s.getMarker())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithImages(t, func(r *trial) {
+				for index, layout := range imageLayouts {
+					image, part := r.createMarkedSlide(layout[0], 3), layout[1]
+					release := abandon(image, r.Dial(r.Main, fmt.Sprint("writer:", index+1)), part)
+					r.Sleep(minCallerTimeout + 10*time.Millisecond)
+					r.Require(image.putTile(background, r.newTile(part, 20)))
+					release()
+					r.Sleep(imagePartDelay)
+					image.requireCompletion(false, "an abandoned marker")
+				}
+			})
+		})
+	}
+}
+
+func TestLateCallsCompleteTheirOwnImage(t *testing.T) {
+	runWithImages(t, func(r *trial) {
+		for _, layout := range imageLayouts {
+			image, part := r.createMarkedSlide(layout[0], 3), r.newTile(layout[1], 20)
+			image.uploadInSteps(r.startLateCall().ctx, r.observer.client, []client.Tile{part, image.getMarker()})
+			image.requireCompletion(true, "a late archive")
+			r.Sleep(imagePartDelay)
+			for _, member := range []client.Tile{r.newTile(part.Key, 20), image.getMarker()} {
+				r.Require(image.putTile(router.WithCaller(background, r.newSignedCaller(3*time.Second)), member))
+			}
+			r.Sleep(imagePartDelay)
+			image.requireCompletion(true, "puts with a slow clock")
+			for _, member := range []client.Tile{r.newTile(part.Key, 20), image.getMarker()} {
+				ctx := router.WithCaller(background, r.newSignedCaller(3*time.Second))
+				r.Require(image.putTile(router.WithTicket(ctx, image.issueTicket(r.observer.client, member.Key)), member))
+			}
+			image.requireCompletion(true, "puts with tickets and a slow clock")
+		}
+	})
+}
+
+func TestExpiryOfIndexedDescriptorsEndsTheCompletionsOfTheirImages(t *testing.T) {
+	t.Parallel()
+	options := simcluster.Options{NodeCount: 5, ShardCount: 2, Settings: clustermap.Settings{ChunkSize: 16 << 10, SlideIndexDelay: time.Second}}
+	options.Configure = func(config *node.Config) {
+		config.SlideIndex = jobs.SlideIndexOptions{BlockTileCount: 16, IsUnbudgeted: true}
+	}
+	runTrial(t, options, func(r *trial) {
+		store := r.observer.client
+		r.Require(store.CreateBucket(background, scratchBucket))
+		var descriptors []client.Tile
+		for index := range 64 {
+			descriptors = append(descriptors, r.newTile(fmt.Sprintf("study/%02d.dzi", index), 4000))
+		}
+		r.Require(findResultError(store.Upload(background, scratchBucket, descriptors)))
+		r.WaitForStatus("a slide index", time.Minute, func(current *status.Status) bool { return current.SlideIndexTileCount >= 48 })
+		cutoff := r.Main.WallTime()
+		r.Sleep(time.Second)
+		image := r.createMarkedSlide("study/30_files/", 3)
+		r.Require(image.putTile(background, image.getMarker()))
+		r.Sleep(imagePartDelay)
+		r.Require(getError(store.DeletePrefix(background, scratchBucket, "study/", cutoff)))
+		r.Sleep(imagePartDelay)
+		image.requireCompletion(false, "the expiry of its descriptor")
+	})
+}
+
+// shardOutageServer fails the appends to the change log that contain *name, unless that is empty.
+type shardOutageServer struct {
+	rpc.Server
+	name *string
+}
+
+func (s shardOutageServer) Handle(method rpc.Method, handler rpc.Handler) {
+	s.Server.Handle(method, func(request rpc.Request) ([][]byte, error) {
+		if method == rpc.MethodAppendChanges && *s.name != "" && bytes.Contains(request.Body, []byte(*s.name)) {
+			return nil, context.DeadlineExceeded
+		}
+		return handler(request)
+	})
+}
+
+func TestSyncedReadWaitsForTheEndOfAnImage(t *testing.T) {
+	t.Parallel()
+	var failingName string
+	configure := func(config *node.Config) { config.Server = shardOutageServer{config.Server, &failingName} }
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 4, Configure: configure}, func(r *trial) {
+		store := r.observer.client
+		r.Require(store.CreateBucket(background, scratchBucket))
+		for index := range 4 {
+			part := fmt.Sprintf("%d-study/S.dzi", index)
+			image := r.createImage(fmt.Sprintf("%d-study/S_files/", index), part, 3)
+			r.Sleep(imagePartDelay)
+			// A busy shard publishes its ordinary changes only when the read asks for them.
+			for range 50 {
+				r.Require(image.putTile(background, r.newTile(part+".txt", 20)))
+				r.Sleep(200 * time.Millisecond)
+			}
+			start, err := store.ReadChanges(background, scratchBucket, client.ChangeOptions{Cursor: client.CursorNow, Prefix: image.getMarker().Key, IsSynced: true})
+			failingName = "S_files/"
+			r.Require(errors.Join(err, image.putTile(background, r.newTile(part, 20))))
+			page, err := store.ReadChanges(background, scratchBucket, client.ChangeOptions{Cursor: start.Cursor, Prefix: image.getMarker().Key, IsSynced: true})
+			if r.Require(err); !page.CompleteUntil.IsZero() {
+				r.Fatalf("the synced read has the page %+v, although the end of the completion is unpublished", page)
+			}
+			failingName = ""
+		}
+	})
+}
+
 func TestKnownBugImageStaysCompleteAfterAnImmediateChangeOfAPart(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "after the delete of a level", func(t *testing.T) {
@@ -231,6 +369,24 @@ func TestKnownBugImageStaysCompleteAfterAnImmediateChangeOfAPart(t *testing.T) {
 }
 
 // The descriptor's shard may apply its part of the batch after the marker's.
+func TestKnownBugDelayedMarkerCompletesAChangeOfAPart(t *testing.T) {
+	knownbug.ExpectFailure(t, "after a delayed marker", func(t *testing.T) {
+		runWithImages(t, func(r *trial) {
+			image, gateway := r.createMarkedSlide("a/S_files/", 3), r.Dial(r.Main, "writer:1")
+			r.Require(gateway.Delete(background, scratchBucket, image.getMarker().Key))
+			r.Network.SetExtraLatency("writer:1", time.Second)
+			ctx, cancel := context.WithCancel(background)
+			r.Main.Go(func() { _, _ = gateway.Put(ctx, scratchBucket, image.getMarker()) })
+			r.Sleep(10 * time.Millisecond)
+			cancel()
+			r.Sleep(500 * time.Millisecond)
+			r.Require(image.putTile(background, r.newTile("a/S.dzi", 20)))
+			r.Sleep(2 * imagePartDelay)
+			image.requireCompletion(false, "a delayed marker")
+		})
+	})
+}
+
 func TestBatchWithADescriptorAndAMarkerCompletesItsImage(t *testing.T) {
 	runWithImages(t, func(r *trial) {
 		var images []markedSlide

@@ -17,7 +17,6 @@ import (
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/node"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/protocol"
 )
@@ -148,9 +147,7 @@ func (s markedSlide) abandonMarker(gateway *client.Client, isInProxy, restartsNo
 	newCaller := s.abandonBehindProxy(isInProxy)
 	return func() {
 		if s.Sleep(protocol.MaxFreshSignatureAge); restartsNodes {
-			s.killAll()
-			startIfStopped(s.Machines...)
-			s.WaitUntilHealthy()
+			s.restartMachines()
 		}
 		_, _ = gateway.Put(router.WithCaller(background, newCaller()), scratchBucket, s.getMarker())
 	}
@@ -193,36 +190,70 @@ func TestAbandonedArchiveCompletesNoLaterChange(t *testing.T) {
 	})
 }
 
-// Only the memory of a leader has the change that the archive's own tile has followed.
-func TestKnownBugAbandonedArchiveCompletesALaterChangeUnderNewLeaders(t *testing.T) {
+// The archive's own tiles hide the delete from a leader that has not applied it in its term, or has forgotten its key.
+func TestAbandonedArchiveCompletesNoChangeOutsideTheHistory(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "after an abandoned archive", func(t *testing.T) {
-		runTrial(t, getMarkerOptions(1), func(r *trial) {
-			r.Require(r.observer.client.CreateBucket(background, scratchBucket))
-			s, gateway := r.createMarkedSlide("spanning/", 200), r.Dial(r.Main, "writer:1")
-			newCaller := s.abandonBehindProxy(true)
-			s.Sleep(minCallerTimeout + 10*time.Millisecond)
-			s.deleteLastTile()
-			s.Sleep(protocol.MaxFreshSignatureAge)
-			ctx := router.WithCaller(background, newCaller())
-			s.uploadInSteps(ctx, gateway, []client.Tile{s.newTile(s.name+"tile-new", 20)})
-			s.killAll()
-			startIfStopped(s.Machines...)
-			s.WaitUntilHealthy()
-			s.uploadInSteps(ctx, gateway, []client.Tile{s.getMarker()})
-			s.requireCompletion(false, "an abandoned archive")
+	restart := markedSlide.restartMachines
+	for name, steps := range map[string]struct {
+		beforeTiles, afterTiles func(markedSlide)
+		tileCount               int
+	}{
+		"new leaders before the tile": {beforeTiles: restart, tileCount: 1},
+		"new leaders after the tile":  {afterTiles: restart, tileCount: 1},
+		"many writes":                 {tileCount: 300},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithMarkedSlides(t, getMarkerOptions(1), func(s markedSlide) {
+				gateway, newCaller := s.Dial(s.Main, "writer:1"), s.abandonBehindProxy(true)
+				s.Sleep(minCallerTimeout + 10*time.Millisecond)
+				s.deleteLastTile()
+				if s.Sleep(protocol.MaxFreshSignatureAge); steps.beforeTiles != nil {
+					steps.beforeTiles(s)
+				}
+				ctx := router.WithCaller(background, newCaller())
+				for index := range steps.tileCount {
+					s.uploadInSteps(ctx, gateway, []client.Tile{s.newTile(fmt.Sprint(s.name, "tile-new", index%2), 20)})
+				}
+				if steps.afterTiles != nil {
+					steps.afterTiles(s)
+				}
+				s.uploadInSteps(ctx, gateway, []client.Tile{s.getMarker()})
+				s.requireCompletion(false, "an abandoned archive")
+				s.uploadInSteps(s.startLateCall().ctx, s.observer.client, []client.Tile{s.newTile(s.name+"tile-new", 20), s.getMarker()})
+				s.requireCompletion(true, "a later archive")
+			})
 		})
+	}
+}
+
+func TestArchiveWithASlowClockCompletesANewSlideUnderNewLeaders(t *testing.T) {
+	runWithMarkedSlides(t, getMarkerOptions(1), func(s markedSlide) {
+		s.restartMachines()
+		s.Sleep(time.Second)
+		s.name = "new/"
+		s.uploadInSteps(router.WithCaller(background, s.newSignedCaller(time.Minute)), s.observer.client, []client.Tile{s.newTile("new/0", 20), s.newTile("new/1", 20), s.getMarker()})
+		s.requireCompletion(true, "an archive with a slow clock")
 	})
+}
+
+func (s markedSlide) restartMachines() {
+	s.killAll()
+	startIfStopped(s.Machines...)
+	s.WaitUntilHealthy()
+}
+
+func (s markedSlide) issueTicket(gateway *client.Client, key string) *router.TicketRequest {
+	text, issueError := gateway.IssueWriteTicket(background, fmt.Sprint("call-", s.random.Uint64()), scratchBucket, []string{key})
+	ticket, err := router.ParseTicket(text)
+	s.Require(errors.Join(issueError, err))
+	return &router.TicketRequest{Ticket: ticket}
 }
 
 // issueMarkerTicket returns the context of a request in which no clock shows a delay.
 func (s markedSlide) issueMarkerTicket(gateway *client.Client) context.Context {
-	text, issueError := gateway.IssueWriteTicket(background, fmt.Sprint("call-", s.random.Uint64()), scratchBucket, []string{s.getMarker().Key})
-	ticket, err := router.ParseTicket(text)
-	s.Require(errors.Join(issueError, err))
-	remote := s.newSignedCaller(0)
+	ticket, remote := s.issueTicket(gateway, s.getMarker().Key), s.newSignedCaller(0)
 	remote.timing.Deadline = s.Main.Now() + time.Hour
-	return router.WithTicket(router.WithCaller(background, remote), &router.TicketRequest{Ticket: ticket})
+	return router.WithTicket(router.WithCaller(background, remote), ticket)
 }
 
 func TestMarkerOfAnyCallerCompletesAQuietSlide(t *testing.T) {

@@ -144,6 +144,7 @@ const (
 	MethodFlushChanges      = Method(281)
 	MethodDescribeSlidePart = Method(282)
 	MethodCompleteSlidePart = Method(283)
+	MethodCheckLateMarker   = Method(284)
 )
 
 // Packages recovery and checkpoint: 170 to 199. They are JSON, except MethodReadUnlocatedChunk.
