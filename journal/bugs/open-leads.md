@@ -289,7 +289,7 @@ Nobody attacked the fixes of the last finds: the failback's revocations, the att
 **Seen, and not repeated:**
 
 - A retry without an ID during a gateway's stop, and a 404 for a self-copy that was applied. Each violated one history, and may come from the checker.
-- A restore reported 93 retained tiles of 35b706de as `unknown` after a salvage.
+- A restore reported 93 retained tiles of 35b706de as `unknown` after a salvage. It was [repeated and fixed](restore/retained-tiles-fail-their-trailers.md) later.
 - After the loss of all SSDs of a shard, 24 unchanged tiles were lost. They were probably still staged, which was not verified.
 - A copied hold denied the follower's copies after a forced recovery of the backup.
 - A tile under two holds was still restorable after a restart of all nodes, where it was not without one.

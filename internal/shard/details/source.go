@@ -178,7 +178,7 @@ func (s *Source) planTrailerReads(records []*tileindex.Record) []stripe.TileRead
 	for index, record := range records {
 		reads[index].Key = record.Key
 		if record.Entry.Location.Trailer.IsUsable() {
-			reads[index] = PlanRead(record.Key, &record.Entry, s.findLayout(record.Entry.Location.Segment))
+			reads[index] = PlanRead(record.Key.GetTileKey(), &record.Entry, s.findLayout(record.Entry.Location.Segment))
 		}
 	}
 	return reads
@@ -189,7 +189,7 @@ func parseTrailers(records []*tileindex.Record, reads []stripe.TileRead) (rest [
 	for index, record := range records {
 		if reads[index].Data == nil {
 			rest = append(rest, record)
-		} else if entry, isIntact := record.Entry.ParseTrailer(record.Key, reads[index].Data); isIntact {
+		} else if entry, isIntact := record.Entry.ParseTrailer(record.Key.GetTileKey(), reads[index].Data); isIntact {
 			record.Entry = entry
 		} else {
 			rest = append(rest, record)
@@ -198,7 +198,7 @@ func parseTrailers(records []*tileindex.Record, reads []stripe.TileRead) (rest [
 	return rest
 }
 
-// readTrailers stands in for unreadable pages.
+// readTrailers stands in for unreadable pages. The trailer of a retained tile is still bound to the key of the tile.
 func (s *Source) readTrailers(records []*tileindex.Record, access Access) (failure error) {
 	for len(records) > 0 {
 		count := 0

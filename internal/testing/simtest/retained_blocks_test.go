@@ -147,6 +147,24 @@ func TestRetainedBlocksSurviveRewritesAndSplits(t *testing.T) {
 	})
 }
 
+func TestTrailersKeepRetainedBlocksRestorableWithoutTheirListingTable(t *testing.T) {
+	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
+		var tiles []client.Tile
+		for index := range 200 {
+			added := h.newTile(fmt.Sprint(h.name, "_files/0/", index), 4000)
+			tiles, h.tiles[added.Key] = append(tiles, added), modelTile{content: added.Data}
+		}
+		h.Require(findResultError(h.sender.client.Upload(background, undeleteBucket, tiles)))
+		h.WaitForStatus("a slide index", time.Minute, func(current *status.Status) bool { return current.SlideIndexTileCount > 100 })
+		intact := h.getLastSnapshot()
+		h.deleteAll()
+		(&indexedSlide{trial: h.trial}).destroySegments(chunkstore.SegmentID.IsListingTable)
+		h.Sleep(2 * time.Minute)
+		h.requireRestore(intact, &client.RestoreCounts{RestoredCount: len(tiles)})
+		h.WaitUntilHealthy()
+	})
+}
+
 // Tiles this small have no trailers.
 func TestSalvageMakesRetainedBlocksRestorable(t *testing.T) {
 	runWithUndeletePeriod(t, 1, time.Hour, 0, func(h *slideHistory) {
