@@ -292,13 +292,14 @@ Nobody attacked the fixes of the last finds: the failback's revocations, the att
 - A restore reported 93 retained tiles of 35b706de as `unknown` after a salvage. It was [repeated and fixed](restore/retained-tiles-fail-their-trailers.md) later.
 - After the loss of all SSDs of a shard, 24 unchanged tiles were lost. They were probably still staged, which was not verified.
 - A copied hold denied the follower's copies after a forced recovery of the backup.
-- A tile under two holds was still restorable after a restart of all nodes, where it was not without one.
+- A tile under two holds was still restorable after a restart of all nodes, where it was not without one. That is no bug: a cold start sets the verified time back, which only delays an expiry.
+  In the simulation, a restart 104 s after the last save kept the versions of a released hold for 135 s, not 31 s.
 
 **Seen, and not fixed:**
 
 - After a gateway's crash, repeated equal calls of rclone and curl fail (7 and 9 of 12). That is the cost of their protection.
 - A Go upload over 40 Mbit/s sent 1.9 times its payload, as on 35b706de.
-- `TestStallsDoNotMultiplyAttempts` exceeds its limits with seeds 7 and 15. `TestRandomRecoveries` can require a tile although it has made the checkpoints fail.
+- `TestStallsDoNotMultiplyAttempts` exceeds its limits with seeds 7 and 15. `TestRandomRecoveries` required a tile although it had made the checkpoints fail; [its model was wrong](recovery/model-requires-a-failed-checkpoint.md).
 - On 50 machines, [one run of three](../measurements/fleet-level-4.md) had a stall of 31 s.
 
 **From reading:**

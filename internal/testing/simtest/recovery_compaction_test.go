@@ -25,7 +25,9 @@ func (r *randomRecovery) provokeCompaction(absent []*simcluster.Machine) {
 			keys = append(keys, key)
 		}
 	}
-	r.areCheckpointsFailing = r.random.IntN(4) > 0
+	if r.areCheckpointsFailing = r.random.IntN(4) > 0; r.areCheckpointsFailing {
+		r.checkpointsFailedAt = r.Main.WallTime()
+	}
 	compactedBytes := r.sumCompactionWrites()
 	for index, result := range r.client.DeleteBatch(background, simcluster.Bucket, keys) {
 		r.Require(result.Err)

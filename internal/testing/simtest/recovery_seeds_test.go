@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -43,6 +44,8 @@ type randomRecovery struct {
 	failedAt   time.Time
 	// areCheckpointsFailing activates the partRejector of every node.
 	areCheckpointsFailing bool
+	// checkpointsFailedAt is when areCheckpointsFailing was set, or zero.
+	checkpointsFailedAt time.Time
 	// retained is nil unless the bucket has an undelete period.
 	retained *retainedHistory
 	// intactUntil has the time through which the recovery must have kept the changes of each key.
@@ -248,7 +251,7 @@ func (r *randomRecovery) requireVersions() {
 			}
 		}
 		// The printed time may be early only if no seal has had time to reach a checkpoint since.
-		if last := versions[len(versions)-1]; !last.sealedAt.IsZero() && r.failedAt.Sub(last.sealedAt) > checkpoint.MaxDelay {
+		if last := versions[len(versions)-1]; !last.sealedAt.IsZero() && cmp.Or(r.checkpointsFailedAt, r.failedAt).Sub(last.sealedAt) > checkpoint.MaxDelay {
 			intactUntil = r.failedAt
 		}
 		for r.intactUntil[key] = intactUntil; len(versions) > 1 && versions[1].acknowledgedAt.Before(intactUntil); {

@@ -6,5 +6,5 @@
 - **First failed attempt:** a first run beyond the budget after 5 s. The test passed and the sealed tiles returned, but two tests of wear wrote 3.30x and 2.10x.
 - **Second failed attempt:** an empty run in each initial shard once the cluster has a bucket. It saves no tile, only the flag, and an upload in the same instant got ahead of it.
   Five recovery tests then failed. In one, a staged tile was missing instead of being listed as lost, probably because the empty run had used the pacer's credit.
-- **Seen on the way:** one of the five was seed 18 of `TestRandomRecoveries`. Its model requires a tile that was sealed 2 minutes before the loss, even if it has made the checkpoints fail during those minutes. Any change can draw that again.
+- **Seen on the way:** one of the five was seed 18 of `TestRandomRecoveries`. Its model requires a tile that was sealed 2 minutes before the loss, even if it has made the checkpoints fail during those minutes. That model [is corrected](model-requires-a-failed-checkpoint.md).
 - **Test:** `TestKnownBugNewShardHasNoCheckpoint`, expected to fail.
