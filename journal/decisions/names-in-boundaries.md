@@ -62,6 +62,14 @@ An order that should be safe, for the next attempt:
 3. The map changes, and reaches its checkpoint. Only then does the right shard serve the range.
 4. The left shard narrows as after a missed split. Both rewrite their descriptors, and the control group is erased like a shard.
 
+## The last session: not built
+
+A model read the order above against the code, and built none of its four steps. Each changes a stored form or a recovery, and none removes a name without the other three.
+No session would have followed to repair a loss, and the third attempt had shown one. It also considered splitting both neighbours at the edges of the hash, so that only two empty shards have the boundary.
+That still needs the removal of a shard, which does not exist, and leaves the catalog and directories with live tiles unsolved.
+
+One part of step 4 now exists for another bug: [a purge can erase the control group](../bugs/purge/control-group-keeps-incomplete-slides.md).
+
 ## Open
 
 - A directory with over `maxHandoffReferenceCount` segments cannot be handed to a child whole. It would have to grow that large before its shard first splits.

@@ -11,3 +11,4 @@
 - **Rerun on processes (twice):** only the old copy was set aside, and two of four shards were unavailable, as before the attempt. In the second run, `recover` with both returned nodes stopped brought the health to `ok`. The 40 puts were lost.
 - **Not covered:** two histories in the same term look equal. `recover` counts a running diverged replica towards a quorum, so its node must be stopped first.
 - **Tests:** `TestReplicaWithLostCommittedEntriesKeepsItsState`, and the expected failure `TestReplicaWithLostCommittedEntriesRejoins`.
+- **Last session (read, not built):** moving the shard's placement off that node also destroys the replica, and with it the only copy of the lost writes. No design was found that rejoins it and keeps them, short of setting one replica aside, which the shared journal and index store do not support.
