@@ -85,5 +85,6 @@ func (c *Clock) ReadEpochTime(timeout time.Duration) (int64, error) {
 		} else if scheduler.Now() >= deadline {
 			return 0, errProvisionalEpoch
 		}
+		c.RequestRound()
 	}
 }

@@ -2,9 +2,11 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
@@ -90,11 +92,14 @@ func (c *objectChecker) selectIncomplete(objects []tile.RoutingKey) (incomplete 
 	return incomplete, err
 }
 
-// findMissingPieces returns the result of object.Collector.FindMissingPieces for each of objects.
+// findMissingPieces returns the result of object.Collector.FindMissingPieces for each of objects. One whose bucket is deleted lacks none.
 func (s *Service) findMissingPieces(objects []tile.RoutingKey) ([]tile.RoutingKey, error) {
 	pieces := make([]tile.RoutingKey, len(objects))
 	return pieces, s.callInParallel(len(pieces), func(index int) (err error) {
 		pieces[index], err = s.Objects.FindMissingPieces(context.Background(), objects[index])
+		if errors.Is(err, client.ErrNoSuchBucket) {
+			return nil
+		}
 		return err
 	})
 }

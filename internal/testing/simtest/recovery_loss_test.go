@@ -194,7 +194,10 @@ func (s *recoveryScenario) requireIncompleteObjects(keys []string) {
 			s.Fatalf("the health is %s with the problems %q, although %q lack a piece", current.Health, current.Problems, keys[index:])
 		}
 		s.Require(s.client.Delete(background, simcluster.Bucket, key))
-		if index%2 == 1 {
+		if index == len(keys)-1 {
+			// The next check finds no bucket.
+			s.Require(errors.Join(getError(s.client.DeletePrefix(background, simcluster.Bucket, "", time.Time{})), s.client.DeleteBucket(background, simcluster.Bucket)))
+		} else if index%2 == 1 {
 			leader := s.Machines[slices.IndexFunc(s.Machines, func(machine *simcluster.Machine) bool {
 				return machine.Node != nil && machine.Node.Identity.NodeID == current.ControlLeader
 			})]
