@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"stripeseal/internal/base/sched"
@@ -15,7 +16,7 @@ import (
 // A restored copy of an SSD may lack commits that only two other voters have seen. So if the journal is not the file that
 // the node last used, each of its replicas needs the reports of three voters, of which one then reveals a rollback.
 
-// journalIdentityFileName has the device.GetFileIdentity of the journal. It needs feature level 3.
+// journalIdentityFileName has the result of journal.GetIdentity. It needs feature level 3.
 const journalIdentityFileName = "replication-file-identity"
 
 // readJournalIdentity returns "" if no identity is recorded.
@@ -34,7 +35,8 @@ func (h *Host) checkJournalIdentity() error {
 	if err := errors.Join(readErr, err); err != nil || identity == recorded {
 		return err
 	}
-	if recorded != "" {
+	// Version 3.0 has recorded no generation.
+	if recorded != "" && !strings.HasPrefix(identity, recorded+" ") {
 		h.config.Logger.Warn("the journal has been copied or restored, so each replica waits for three other voters")
 		for _, r := range h.replicas.list() {
 			r.runLocked(func() { r.election.isFromCopy = true })

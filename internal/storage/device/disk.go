@@ -45,6 +45,7 @@ type backendFile interface {
 	getFileSystemSpace() (Space, error)
 	getSize() int64
 	getIdentity() (string, error)
+	getGeneration() string
 	isBlockDevice() bool
 	close() error
 }

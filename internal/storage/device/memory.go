@@ -33,6 +33,8 @@ type memoryContent struct {
 	isBlockDevice bool
 	// copyNumber counts the calls of CopyFiles that have led to this file.
 	copyNumber int
+	// generation counts those of CopyFilesToSameInodes.
+	generation int
 	// isUnreadable makes reads fail with EIO.
 	isUnreadable bool
 	// badSectors has the blocks whose reads fail with EIO. A write or a discard replaces the block.
@@ -130,7 +132,7 @@ func (d *MemoryDisk) Clone() *MemoryDisk {
 	clone.setCounters(d.GetCounters())
 	for name, content := range d.files {
 		clone.files[name] = &memoryContent{size: content.size, isBlockDevice: content.isBlockDevice, blocks: maps.Clone(content.blocks), unsynced: slices.Clone(content.unsynced)}
-		clone.files[name].copyNumber = content.copyNumber
+		clone.files[name].copyNumber, clone.files[name].generation = content.copyNumber, content.generation
 	}
 	return clone
 }

@@ -45,4 +45,6 @@ func (f *directFile) getIdentity() (string, error) {
 	return fmt.Sprint(info.Ino, info.Btim.Sec, info.Btim.Nsec), err
 }
 
+func (*directFile) getGeneration() string { return "" }
+
 func (*directFile) dropCache(int64) error { return nil }

@@ -47,6 +47,21 @@ func (f *directFile) getIdentity() (string, error) {
 	return fmt.Sprint(info.Ino, info.Btime.Sec, info.Btime.Nsec), err
 }
 
+// getVersionRequest is FS_IOC_GETVERSION, which package unix lacks.
+const getVersionRequest = 0x80087601
+
+func (f *directFile) getGeneration() string {
+	var info unix.Statx_t
+	if unix.Statx(int(f.direct.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &info) != nil || info.Mask&unix.STATX_BTIME != 0 {
+		return ""
+	}
+	generation, err := unix.IoctlGetInt(int(f.direct.Fd()), getVersionRequest)
+	if err != nil { // The file system has no generations either.
+		return ""
+	}
+	return fmt.Sprint(" ", uint32(generation))
+}
+
 func (f *directFile) dropCache(offset int64) error {
 	return unix.Fadvise(int(f.cached.Fd()), offset, 0, unix.FADV_DONTNEED)
 }

@@ -75,12 +75,13 @@ func readManifest(file device.File) (manifest, error) {
 	return manifest{}, fmt.Errorf("%w: %s has no intact copy", ErrCorrupt, manifestName)
 }
 
-// GetIdentity returns the device.GetFileIdentity of the only file that a journal never replaces.
+// GetIdentity returns the device.GetFileIdentity and GetFileGeneration of the only file that a journal never replaces.
 func GetIdentity(disk device.Disk) (string, error) {
 	file, err := disk.Open(manifestName)
 	if err != nil {
 		return "", err
 	}
 	identity, err := device.GetFileIdentity(file)
+	identity += device.GetFileGeneration(file)
 	return identity, errors.Join(err, file.Close())
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/storage/device"
 )
 
 func (s *recoveryScenario) replaceAllSSDsWithCopies() {
@@ -41,18 +42,46 @@ func TestThreeCopiedNodesServeAfterAForcedRecovery(t *testing.T) {
 	})
 }
 
+func (s *damageScenario) checkOldFileCopy(copyFiles func(*device.MemoryDisk) *device.MemoryDisk) {
+	target := s.Machines[2]
+	oldSSD, oldStore, oldDisk := copyFiles(target.SSD), target.Store.Clone(), copyFiles(target.CapacityDisks[0])
+	last := s.putOnThreeMachines()
+	target.SSD, target.Store, target.CapacityDisks[0] = oldSSD, oldStore, oldDisk
+	startIfStopped(s.Machines[2:]...)
+	// A restart does not make the copy count as the original.
+	s.Sleep(5 * time.Second)
+	target.Kill()
+	target.Start()
+	s.requireNotAbsent(last.Key)
+}
+
 func TestOldFileCopyOfAMachineWaitsForAPeerThatHeardFromIt(t *testing.T) {
 	t.Parallel()
+	runDamageScenario(t, 5, func(s *damageScenario) { s.checkOldFileCopy((*device.MemoryDisk).CopyFiles) })
+}
+
+func TestOldFileCopyWithTheSameInodesWaitsForAPeerThatHeardFromIt(t *testing.T) {
+	t.Parallel()
 	runDamageScenario(t, 5, func(s *damageScenario) {
+		// The node first records a generation.
 		target := s.Machines[2]
-		oldSSD, oldStore, oldDisk := target.SSD.CopyFiles(), target.Store.Clone(), target.CapacityDisks[0].CopyFiles()
-		last := s.putOnThreeMachines()
-		target.SSD, target.Store, target.CapacityDisks[0] = oldSSD, oldStore, oldDisk
-		startIfStopped(s.Machines[2:]...)
-		// A restart does not make the copy count as the original.
-		s.Sleep(5 * time.Second)
 		target.Kill()
+		target.SSD = target.SSD.CopyFilesToSameInodes()
 		target.Start()
-		s.requireNotAbsent(last.Key)
+		s.Sleep(10 * time.Second)
+		s.checkOldFileCopy((*device.MemoryDisk).CopyFilesToSameInodes)
+	})
+}
+
+// The record of version 3.0 has no generation.
+func TestFirstGenerationOfAJournalIsNoCopy(t *testing.T) {
+	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+		for _, machine := range s.Machines {
+			machine.Kill()
+			machine.SSD = machine.SSD.CopyFilesToSameInodes()
+		}
+		startIfStopped(s.Machines[:3]...)
+		s.Sleep(5 * time.Second)
+		s.requireAllReadable()
 	})
 }
