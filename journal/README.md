@@ -649,6 +649,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`health` was `ok` beside the tiles that a recovery had lost (K23)](bugs/recovery/health-ok-beside-lost-tiles.md)
 - [A map above one log entry blocked recovery](bugs/recovery/large-map-blocks-recovery.md)
 - [What a recovery left behind](bugs/recovery/lost-uploads-and-audit-gap.md)
+- [`TestRandomRecoveries` required tiles whose checkpoints it had made fail](bugs/recovery/model-requires-a-failed-checkpoint.md)
 - [A parent freed sealed tiles of a child that was restored from its checkpoint](bugs/recovery/parent-frees-segments-of-restored-child.md)
 - [A purge freed other slides' listing tables before their checkpoint](bugs/recovery/purge-frees-listing-tables-early.md)
 - [`recover` advised `--config`, which was given](bugs/recovery/recover-advises-a-given-flag.md)
@@ -716,6 +717,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [After a purge, a restore deleted tiles that had existed](bugs/restore/restore-after-a-purge.md)
 - [A restore completed a slide that another writer had changed meanwhile](bugs/restore/restore-completed-a-concurrent-write.md)
 - [A restore completed an image while the change of its part was unpublished](bugs/restore/restore-precedes-report-of-a-part.md)
+- [Intact retained tiles could not be restored after the loss of their listing table](bugs/restore/retained-tiles-fail-their-trailers.md)
 - [Retained tiles outlasted their period](bugs/restore/retained-tiles-outlast-their-period.md)
 - [A restore left an image incomplete that had been uploaded twice](bugs/restore/second-marker-has-no-period.md)
 - [A second restore left a slide incomplete](bugs/restore/second-restore-left-a-slide-incomplete.md)
@@ -822,6 +824,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An abandoned large PUT undid a later DELETE (A9)](bugs/write-ordering/buffered-body-renews-deadline.md)
 - [A proxy's copy of a CopyObject, or of an unsigned put, undid a later write](bugs/write-ordering/copy-with-other-content.md)
 - [A create-only put over an existing key was acknowledged](bugs/write-ordering/create-only-put-is-superseded.md)
+- [The retry of boto3's CRT client undid a later write](bugs/write-ordering/crt-retry-counts-as-a-new-call.md)
 - [A denied prefix delete made other callers' puts fail](bugs/write-ordering/denied-prefix-delete-blocks-puts.md)
 - [A retry undid a later put after another caller's equal call](bugs/write-ordering/equal-call-uses-up-refusals.md)
 - [A PUT was acknowledged and dropped in a failover (A1)](bugs/write-ordering/failover-loses-put.md)
@@ -836,6 +839,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An interrupted tar upload undid a later DELETE (A8)](bugs/write-ordering/interrupted-tar-upload-undoes-delete.md)
 - [Late puts all asked one catalog shard](bugs/write-ordering/late-puts-ask-one-catalog-shard.md)
 - [A retry missed a later write of the same log entry](bugs/write-ordering/later-write-of-the-same-entry.md)
+- [Behind HAProxy, a one-sided reset let a retry undo a later write](bugs/write-ordering/load-balancer-holds-a-response.md)
 - [A leader whose clock stopped for over a minute undid a prefix delete](bugs/write-ordering/long-clock-stop-hides-prefix-delete.md)
 - [A node's stopped or fast clock hid that a PUT was abandoned (partly open)](bugs/write-ordering/node-clock-hides-delay.md)
 - [A PUT with an old signature undid a DELETE that the leader had forgotten (A12, rows 1 and 2)](bugs/write-ordering/old-signature-with-missing-history.md)

@@ -1,14 +1,19 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
+	"time"
 
-	"stripeseal/internal/base/wire"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/retries"
 	"stripeseal/internal/gateway/s3"
 	"stripeseal/internal/gateway/sigv4"
 	"stripeseal/internal/monitoring/operations"
+	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -38,8 +43,16 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 	return func(running *Node) {
 		p.gateway.LoadResponses(running.config.SSD)
 		running.config.Server.Handle(rpc.MethodQueryResponse, func(query rpc.Request) ([][]byte, error) {
-			return [][]byte{p.gateway.GetResponseState(uint32(wire.NewReader(query.Body).Uvarint())).Encode()}, nil
+			return [][]byte{p.gateway.GetResponseState(protocol.DecodeResponseID(query.Body)).Encode()}, nil
 		})
+		running.config.Server.Handle(rpc.MethodCopyResponses, func(request rpc.Request) ([][]byte, error) {
+			return nil, p.gateway.StoreResponseCopy(request.Body)
+		})
+		go func() {
+			for range time.Tick(s3.ResponseCopyInterval) {
+				p.copyResponses(running)
+			}
+		}()
 		p.gateway.Attach(running.Client, running.Agent)
 		p.service.Attach(operations.Node{
 			ID: running.Identity.NodeID, Maps: running.Agent, GetDeviceCounters: running.GetDeviceCounters,
@@ -49,6 +62,18 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 			GetStagingCounts: running.Host.GetStagingCounts, VisitS3RequestCounts: p.gateway.VisitRequestCounts, HasCurrentCredentials: running.Agent.HasCurrentCredentials,
 		})
 	}, nil
+}
+
+// copyResponses sends the gateway's response log to its holders, if they need it.
+func (p *process) copyResponses(running *Node) {
+	p.gateway.CopyResponses(func(content []byte) error {
+		holders := retries.ListLogHolders(running.Agent.GetMap(), running.Identity.NodeID)
+		failures := make([]error, len(holders))
+		sched.RunParallel(running.config.Scheduler, len(holders), func(index int) {
+			_, failures[index] = running.config.Transport.Call(context.Background(), holders[index].Address, rpc.MethodCopyResponses, s3.ResponseCopyInterval, content)
+		})
+		return errors.Join(failures...)
+	})
 }
 
 // countGatewayRequests must follow startGateway.

@@ -32,6 +32,7 @@ func (p *process) stop() {
 		<-delay
 	}
 	p.stopGateway()
+	p.copyResponses(running)
 	_ = running.AuditLog.Flush(auditFlushTimeout) // Stop keeps what is not stored.
 	saved := make(chan error, 1)
 	go func() {

@@ -288,7 +288,6 @@ Nobody attacked the fixes of the last finds: the failback's revocations, the att
 
 **Seen, and not repeated:**
 
-- A retry without an ID during a gateway's stop, and a 404 for a self-copy that was applied. Each violated one history, and may come from the checker.
 - A restore reported 93 retained tiles of 35b706de as `unknown` after a salvage. It was [repeated and fixed](restore/retained-tiles-fail-their-trailers.md) later.
 - After the loss of all SSDs of a shard, 24 unchanged tiles were lost. They were probably still staged, which could not be verified: four reruns of that script on processes, with 0 to 1,400 bytes of metadata, lost none of 6,000 unchanged tiles.
   The script also counts a tile whose put got 503, as 1,163 and 4,736 puts of other tiles did in two reruns. With the loss just after the puts, it lost 1,155 tiles, of which 112 were on no capacity disk yet.
@@ -298,7 +297,6 @@ Nobody attacked the fixes of the last finds: the failback's revocations, the att
 
 **Seen, and not fixed:**
 
-- After a gateway's crash, repeated equal calls of rclone and curl fail (7 and 9 of 12). That is the cost of their protection.
 - A Go upload over 40 Mbit/s sent 1.9 times its payload, as on 35b706de.
 - `TestStallsDoNotMultiplyAttempts` exceeds its limits with seeds 7 and 15. `TestRandomRecoveries` required a tile although it had made the checkpoints fail; [its model was wrong](recovery/model-requires-a-failed-checkpoint.md).
 - On 50 machines, [one run of three](../measurements/fleet-level-4.md) had a stall of 31 s.

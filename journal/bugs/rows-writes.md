@@ -6,6 +6,10 @@ A fixer, a model, ran each case on c9ba4a74 as separate processes. Paths are und
 |---|---|---|
 | Forked pyarrow workers repeat an ID | [Fixed](write-ordering/forked-invocation-ids.md) | `forked_sdk_write_has_no_effect` passes. |
 | The AWS CLI's retry undoes a later write | [Fixed](write-ordering/retry-without-an-id.md). Later finds are there too, except for a [superseded write](write-ordering/repetition-supersedes-later-write.md) and a [resent RPC](write-ordering/resent-rpc-counts-as-an-attempt.md) | `cli_retry_applies_twice` passes, and the testers' scripts do with their fixes. |
+| An equal call uses up the refusals of a retry | [Fixed](write-ordering/equal-call-uses-up-refusals.md) for direct callers and the shipped HAProxy files, with a proof for the rest. Repeated calls no longer fail after a gateway's crash. | `TestRetriesOfEqualCallsUndoNoLaterWrite`, `check_retries.py` |
+| The retry of boto3's CRT client | [Fixed](write-ordering/crt-retry-counts-as-a-new-call.md) | `checkCRTRetry` |
+| A one-sided reset behind HAProxy | [Fixed](write-ordering/load-balancer-holds-a-response.md) | `checkHeldResponse` |
+| K20: an old copy on a file system without birth times | [Fixed](devices/old-ssd-undetected.md#copies-by-file) | `TestOldFileCopyWithTheSameInodesWaitsForAPeerThatHeardFromIt` |
 | An abandoned put restores a tile whose delete is summarized | [Fixed](write-ordering/ordered-change-hides-summary.md) | `summarized_delete_undone` passes. |
 | Two completions of one upload succeed | [Fixed](large-objects/second-completion.md) | `second_completion_loses_retained_object` passes. |
 | The retry of a stored object gets 403 or 404 | [Fixed](large-objects/retry-denied-before-its-commit.md) | `retry_of_stored_object_denied` passes. |

@@ -115,6 +115,7 @@ def run_client(client: str, operation: str, key: str, endpoint: str) -> subproce
         "s5cmd": ["s5cmd", "cp", SOURCE, url] if is_put else ["s5cmd", "rm", url],
         "rclone": ["rclone", "copyto", SOURCE, remote] if is_put else ["rclone", "deletefile", remote],
         "raised-aws": ["env", f"AWS_MAX_ATTEMPTS={RAISED_ATTEMPT_COUNT}", "aws", "s3", *aws_arguments],
+        "lowered-aws": ["env", "AWS_MAX_ATTEMPTS=2", "aws", "s3", *aws_arguments],
         "curl": [*CURL, f"{endpoint}/{BUCKET}/{key}", *(["-T", str(SOURCE)] if is_put else ["-X", "DELETE"])],
         "rclone-copy": ["rclone", "copyto", f"store:{BUCKET}/source", remote],
         "rclone-multipart": ["rclone", "copyto", "--s3-upload-cutoff", "0", SOURCE, remote],
@@ -151,6 +152,23 @@ def check_lost_response(client: str, operation: str) -> None:
     # A retry with an ID gets its first result, as that of the AWS CLI 2.36 does.
     if operation == "put" and client in MAX_ATTEMPT_COUNTS and result.returncode != 0:
         assert relay.attempt_count == MAX_ATTEMPT_COUNTS[client], f"{key}: {relay.attempt_count} attempts"
+
+
+def check_equal_call(client: str) -> None:
+    """Another process makes the same call before the retry. Its refusals must not count as those of the retry."""
+    key = f"{client}/equal-call"
+
+    def make_equal_call() -> None:
+        write_tile(key, LATER_CONTENT)
+        run_client(client, "delete", key, ENDPOINT)
+        write_tile(key, LATER_CONTENT)
+
+    write_tile(key, b"old")
+    with LossyRelay(key, make_equal_call, resets_gateway=True) as relay:
+        result = run_client("aws" if client == "lowered-aws" else client, "delete", key, relay.endpoint)
+        relay.shutdown()
+    assert relay.has_lost, f"{key}: no response was lost: {result.stderr}"
+    assert read_tile(key) == LATER_CONTENT, f"{key}: the retry has undone a later write"
 
 
 def check_second_call(client: str, operation: str) -> None:
@@ -224,6 +242,7 @@ def main() -> None:
             for check in (check_lost_response, check_second_call)
             for client in ("rclone-copy", "rclone-multipart")
         ]
+        checks += [executor.submit(check_equal_call, client) for client in ("lowered-aws", "rclone")]
         checks.append(executor.submit(check_bucket_deletion))
         check_forked_workers()
         check_resent_presigned_put()

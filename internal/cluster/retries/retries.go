@@ -6,16 +6,19 @@
 //   - The gateway of the applied request knows that its caller has stopped waiting for the response.
 //   - All attempts that the caller had left have been refused. A second call has one more, so it succeeds with its last.
 //
+// Only refusals on one connection are known to be those of one caller. They are required wherever the gateway cannot vouch for
+// the response. Otherwise, and where a connection identifies no caller, the refusals of all equal requests count together.
+//
 // See journal/bugs/write-ordering/retry-without-an-id.md.
 package retries
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 
 	"stripeseal/internal/base/sched"
-	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
 )
@@ -34,6 +37,8 @@ type Detector struct {
 	QueryGateway func(address string, request []byte) ([]byte, error)
 
 	refusals recentMap[refusalKey, refusalRecord]
+	// firstConnections has the first connection that was refused for an applied request, under a key without a connectionID.
+	firstConnections recentMap[refusalKey, uint64]
 	// delivered saves queries. closed has the times of ended connections, which are final, and outlast a crash of their gateway.
 	delivered recentMap[protocol.ResponseID, bool]
 	closed    recentMap[protocol.ResponseID, responseTimes]
@@ -48,18 +53,22 @@ type AppliedRequest struct {
 	HasNextRequest, HasGatewayContinued bool
 }
 
-// refusalKey is one subject of an applied request.
+// refusalKey is one subject of an applied request. connectionID is 0 for the refusals of all connections.
 type refusalKey struct {
-	response protocol.ResponseID
-	subject  string
+	response     protocol.ResponseID
+	subject      string
+	connectionID uint64
 }
 
-// refusalRecord describes a series of refusals. refusedAt and connectionID are those of the last.
+// refusalRecord describes a series of refusals. refusedAt is the time of the last.
 type refusalRecord struct {
 	// attempts has each refused request once, although its gateway may have sent it several times.
-	attempts     []protocol.ResponseID
-	refusedAt    time.Duration
-	connectionID uint64
+	attempts  []protocol.ResponseID
+	refusedAt time.Duration
+}
+
+func (r refusalRecord) isRecent(now time.Duration) bool {
+	return len(r.attempts) > 0 && now-r.refusedAt <= protocol.MaxUnmarkedRetryDelay
 }
 
 // Search examines one request: AddSubject for each of its keys or buckets, then Finish.
@@ -91,52 +100,96 @@ func (s *Search) AddSubject(subject string, applied []AppliedRequest, isRepeatab
 		if !isRepeatable && s.call.Digest.MaxAttemptCount > 0 {
 			s.isSettled(applied[0])
 		}
+	case isRepeatable:
 	case s.call.Digest.HasUnknownClient:
 		// Such a client may never retry, so each response in doubt causes only one series of refusals.
 		for index, request := range applied {
-			if key := (refusalKey{request.Response, subject}); !isRepeatable && s.mayRetry(applied[index:index+1], key) {
+			if key := (refusalKey{request.Response, subject, 0}); s.mayRetry(applied[index:index+1], key) {
 				s.counted, s.isPossibleRetry = append(s.counted, key), true
 			}
 		}
 	default:
 		// Each applied call starts a new count, since it may have used up the attempts that an earlier one had left.
-		key := refusalKey{applied[0].Response, subject}
-		s.counted = append(s.counted, key)
-		s.isPossibleRetry = s.isPossibleRetry || !isRepeatable && s.mayRetry(applied, key)
+		if key := (refusalKey{applied[0].Response, subject, 0}); s.mayRetry(applied, key) {
+			s.counted, s.isPossibleRetry = append(s.counted, key), true
+		}
+		for _, request := range applied {
+			if key := (refusalKey{request.Response, subject, s.call.ConnectionID}); s.mayRetryOnConnection(request, key) {
+				s.counted, s.isPossibleRetry = append(s.counted, key), true
+			}
+		}
 	}
 }
 
 // Finish reports whether the request must be refused as a possible retry, and counts the refusal of a further attempt.
 func (s *Search) Finish() bool {
-	if s.isPossibleRetry && !s.isApplied {
+	if s.isPossibleRetry && !s.isApplied && s.call.Digest.MaxAttemptCount > 0 {
 		for _, key := range s.counted {
 			s.detector.refusals.update(key, s.startedAt, func(record refusalRecord) refusalRecord {
-				if own := s.call.Digest.Response; s.call.Digest.MaxAttemptCount > 0 && !slices.Contains(record.attempts, own) {
+				if own := s.call.Digest.Response; !slices.Contains(record.attempts, own) {
 					record.attempts = append(slices.Clip(record.attempts), own)
 				}
-				return refusalRecord{record.attempts, s.startedAt, s.call.ConnectionID}
+				return refusalRecord{record.attempts, s.startedAt}
 			})
+			if key.connectionID != 0 {
+				s.detector.firstConnections.update(key.removeConnection(), s.startedAt, func(first uint64) uint64 { return cmp.Or(first, key.connectionID) })
+			}
 		}
 	}
 	return s.isPossibleRetry
 }
 
-// mayRetry reports whether the request may be the retry of one of applied, whose refusals are counted under key.
+func (k refusalKey) removeConnection() refusalKey { return refusalKey{k.response, k.subject, 0} }
+
+// isCountedByConnection reports whether only refusals on the request's own connection show that it is no retry of applied.
+//
+// Only a proxy can have lost the response of a connection that is idle, or has ended in order before the change. That describes
+// the last response of every connection, and the attempts of a command with many connections would never pass.
+func (s *Search) isCountedByConnection(applied AppliedRequest) bool {
+	if !s.call.Digest.IsFromCommand {
+		return false
+	}
+	times := s.getTimes(applied.Response)
+	return times.settledAt == unknownTime || times.isReset || s.hasObservedWait(applied)
+}
+
+// hasObservedWait reports whether the gateway has seen that the response was lost, or that its connection ended after the change.
+func (s *Search) hasObservedWait(applied AppliedRequest) bool {
+	times := s.getTimes(applied.Response)
+	return times.closedAt >= s.startedAt-applied.ReplacedAge && !times.isQuiet
+}
+
+// mayRetryOnConnection reports whether the request may be the retry of applied, by the refusals of its connection under key.
+func (s *Search) mayRetryOnConnection(applied AppliedRequest, key refusalKey) bool {
+	digest, refusals := s.call.Digest, s.detector.refusals.get(key)
+	if !digest.IsFromCommand || applied.Age > protocol.MaxUnmarkedRetryDelay && !refusals.isRecent(s.startedAt) ||
+		s.isSettled(applied) || !s.isCountedByConnection(applied) {
+		return false
+	}
+	maxAttemptCount := digest.MaxAttemptCount
+	// A caller with more attempts than its default keeps its connection, and a command that is repeated does not.
+	if s.hasObservedWait(applied) && s.detector.firstConnections.get(key.removeConnection()) == key.connectionID {
+		maxAttemptCount = max(maxAttemptCount, maxRaisedAttemptCount)
+	}
+	return len(refusals.attempts) < maxAttemptCount-1 || slices.Contains(refusals.attempts, digest.Response)
+}
+
+// mayRetry reports whether the request may be the retry of one of applied, whose refusals are counted together under key.
 func (s *Search) mayRetry(applied []AppliedRequest, key refusalKey) bool {
 	digest, refusals := s.call.Digest, s.detector.refusals.get(key)
-	isRefusalRecent := len(refusals.attempts) > 0 && s.startedAt-refusals.refusedAt <= protocol.MaxUnmarkedRetryDelay
+	isRefusalRecent := refusals.isRecent(s.startedAt)
 	// After a refusal, the caller's further attempts are late for that reason.
 	if isRefusalRecent && len(refusals.attempts) < digest.MaxAttemptCount-1 || slices.Contains(refusals.attempts, digest.Response) {
 		return true
 	}
-	var hasUnsettled, hasObservedWait bool
+	hasUnsettled := false
 	// Only the attempts of calls that have repeated each other add up. Any other call has followed a full series of refusals.
 	waitingCount, runCount, isNewestRun := 0, 0, true
 	for index, request := range applied {
 		if index > 0 && request.ReplacedAge != applied[index-1].Age {
 			runCount, isNewestRun = 0, false
 		}
-		if request.Age > protocol.MaxUnmarkedRetryDelay && !isRefusalRecent || s.isSettled(request) {
+		if request.Age > protocol.MaxUnmarkedRetryDelay && !isRefusalRecent || s.isSettled(request) || s.isCountedByConnection(request) {
 			continue
 		}
 		times := s.getTimes(request.Response)
@@ -150,14 +203,9 @@ func (s *Search) mayRetry(applied []AppliedRequest, key refusalKey) bool {
 		if wasOpen || times.isReset {
 			runCount++
 		}
-		waitingCount, hasObservedWait = max(waitingCount, runCount), hasObservedWait || wasOpen && !times.isQuiet
+		waitingCount = max(waitingCount, runCount)
 	}
-	maxAttemptCount := digest.MaxAttemptCount
-	// A caller with more attempts than its default keeps its connection, and a command that is repeated does not.
-	if digest.IsFromCommand && hasObservedWait && refusals.connectionID == s.call.ConnectionID {
-		maxAttemptCount = max(maxAttemptCount, maxRaisedAttemptCount)
-	}
-	return hasUnsettled && (maxAttemptCount == 0 || len(refusals.attempts) < max(waitingCount, 1)*(maxAttemptCount-1))
+	return hasUnsettled && (digest.MaxAttemptCount == 0 || len(refusals.attempts) < max(waitingCount, 1)*(digest.MaxAttemptCount-1))
 }
 
 // isSettled reports whether the caller of applied had stopped waiting when its subject changed.
@@ -165,57 +213,14 @@ func (s *Search) isSettled(applied AppliedRequest) bool {
 	if s.detector.delivered.get(applied.Response) {
 		return true
 	}
-	settledAt := s.getTimes(applied.Response).settledAt
+	times := s.getTimes(applied.Response)
 	isConfirmed := applied.HasNextRequest || s.call.Digest.HasUnknownClient && applied.HasGatewayContinued
-	if settledAt == unknownTime && isConfirmed || settledAt < s.startedAt-applied.Age {
+	// An idle connection can still fail, if a proxy holds its response.
+	if times.settledAt == unknownTime && isConfirmed || times.settledAt < s.startedAt-applied.Age && !times.isQuiet {
 		s.detector.delivered.update(applied.Response, s.startedAt, func(bool) bool { return true })
 		return true
 	}
-	return settledAt < s.startedAt-applied.ReplacedAge
-}
-
-func (s *Search) getTimes(response protocol.ResponseID) responseTimes {
-	times, isQueried := s.responses[response]
-	if !isQueried {
-		times = s.detector.queryResponse(response)
-		if known := s.detector.closed.get(response); times.settledAt == unknownTime && known.closedAt != 0 {
-			times = known
-		} else if times.closedAt < unknownTime {
-			s.detector.closed.update(response, s.startedAt, func(responseTimes) responseTimes { return times })
-		}
-		s.responses[response] = times
-	}
-	return times
-}
-
-// responseTimes is a protocol.ResponseState in local times. An age of 0 is sched.Forever.
-type responseTimes struct {
-	settledAt, closedAt time.Duration
-	// isQuiet means that the gateway has seen no sign of a loss: the connection is idle, or it cannot tell.
-	isQuiet bool
-	isReset bool
-}
-
-// unknownTime is the time of a response whose gateway does not answer, or has crashed.
-const unknownTime = sched.Forever - 1
-
-func (d *Detector) queryResponse(response protocol.ResponseID) responseTimes {
-	gateway := d.Maps.GetMap().GetNode(clustermap.NodeID(response.Node))
-	if gateway == nil {
-		return responseTimes{unknownTime, unknownTime, true, false}
-	}
-	body, err := d.QueryGateway(gateway.Address, wire.AppendUvarint(nil, response.Number))
-	state := protocol.DecodeResponseState(body)
-	if err != nil || state.SettledAge == protocol.UnknownResponseAge {
-		return responseTimes{unknownTime, unknownTime, true, false}
-	}
-	convertAge := func(age time.Duration) time.Duration {
-		if age == 0 {
-			return sched.Forever
-		}
-		return d.Scheduler.Now() - age
-	}
-	return responseTimes{convertAge(state.SettledAge), convertAge(state.ClosedAge), state.IsIdle, state.IsReset}
+	return times.settledAt < s.startedAt-applied.ReplacedAge
 }
 
 // recentMap remembers a value for at least protocol.MaxUnmarkedRetryDelay after its last update.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"stripeseal/internal/base/sched"
-	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
 )
@@ -27,6 +26,7 @@ var (
 	crashedState = protocol.ResponseState{SettledAge: protocol.UnknownResponseAge}
 
 	commandDigest = protocol.RequestDigest{MaxAttemptCount: 3, IsFromCommand: true}
+	proxiedDigest = protocol.RequestDigest{MaxAttemptCount: 3}
 	unknownDigest = protocol.RequestDigest{MaxAttemptCount: 11, HasUnknownClient: true}
 )
 
@@ -35,7 +35,7 @@ func newDetector(states ...protocol.ResponseState) *Detector {
 	return &Detector{
 		Scheduler: sched.Real{}, Maps: fixedMaps{&clustermap.Map{Nodes: []clustermap.Node{{ID: 1}}}},
 		QueryGateway: func(_ string, request []byte) ([]byte, error) {
-			return states[wire.NewReader(request).Uvarint()].Encode(), nil
+			return states[protocol.DecodeResponseID(request).Number].Encode(), nil
 		},
 	}
 }
@@ -75,14 +75,17 @@ func TestResentFirstAttemptUsesUpNoRefusal(t *testing.T) {
 	resent := newAttempt(commandDigest, 1)
 	resent.Digest.Response = applied.Response
 	isRefused(detector, resent, applied)
-	if count := countRefusals(detector, commandDigest, 0, applied); count != 2 {
+	if count := countRefusals(detector, commandDigest, 1, applied); count != 2 {
 		t.Errorf("%d retries are refused, expected 2", count)
 	}
 }
 
+// unlimitedCount is the result of countRefusals if no attempt is accepted.
+const unlimitedCount = 1000
+
 // countRefusals repeats a request until it is accepted. Unless connectionID is set, each attempt has its own connection.
 func countRefusals(detector *Detector, digest protocol.RequestDigest, connectionID uint64, applied ...AppliedRequest) (count int) {
-	for ; count < 1000; count++ {
+	for ; count < unlimitedCount; count++ {
 		if !isRefused(detector, newAttempt(digest, cmp.Or(connectionID, uint64(count+1000))), applied...) {
 			break
 		}
@@ -93,18 +96,18 @@ func countRefusals(detector *Detector, digest protocol.RequestDigest, connection
 func TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft(t *testing.T) {
 	for name, test := range map[string]struct {
 		states []protocol.ResponseState
-		// The counts are those of a command, a command that keeps its connection, and an unknown client.
-		expected [3]int
+		// The counts are those of a command, a command that keeps its connection, one behind a proxy, and an unknown client.
+		expected [4]int
 	}{
-		"delivered":                 {[]protocol.ResponseState{deliveredState}, [3]int{0, 0, 0}},
-		"settled before a change":   {[]protocol.ResponseState{{SettledAge: 30 * time.Second, ClosedAge: 30 * time.Second}}, [3]int{0, 0, 0}},
-		"closed before a change":    {[]protocol.ResponseState{closedState, {ClosedAge: 90 * time.Second}, {ClosedAge: 150 * time.Second}}, [3]int{2, 2, 10}},
-		"idle":                      {[]protocol.ResponseState{{IsIdle: true}}, [3]int{2, 2, 10}},
-		"crashed":                   {[]protocol.ResponseState{crashedState}, [3]int{2, 2, 10}},
-		"lost":                      {[]protocol.ResponseState{lostState}, [3]int{2, 29, 10}},
-		"lost before a later call":  {[]protocol.ResponseState{deliveredState, lostState}, [3]int{2, 29, 10}},
-		"two reset before a change": {[]protocol.ResponseState{{ClosedAge: 30 * time.Second, IsReset: true}, {ClosedAge: 90 * time.Second, IsReset: true}}, [3]int{4, 4, 10}},
-		"two lost":                  {[]protocol.ResponseState{lostState, lostState}, [3]int{4, 58, 10}},
+		"delivered":                 {[]protocol.ResponseState{deliveredState}, [4]int{0, 0, 0, 0}},
+		"settled before a change":   {[]protocol.ResponseState{{SettledAge: 30 * time.Second, ClosedAge: 30 * time.Second}}, [4]int{0, 0, 0, 0}},
+		"closed before a change":    {[]protocol.ResponseState{closedState, {ClosedAge: 90 * time.Second}, {ClosedAge: 150 * time.Second}}, [4]int{2, 2, 2, 10}},
+		"idle":                      {[]protocol.ResponseState{{IsIdle: true}}, [4]int{2, 2, 2, 10}},
+		"crashed":                   {[]protocol.ResponseState{crashedState}, [4]int{unlimitedCount, 2, 2, 10}},
+		"lost":                      {[]protocol.ResponseState{lostState}, [4]int{unlimitedCount, 29, 2, 10}},
+		"lost before a later call":  {[]protocol.ResponseState{deliveredState, lostState}, [4]int{unlimitedCount, 29, 2, 10}},
+		"two reset before a change": {[]protocol.ResponseState{{ClosedAge: 30 * time.Second, IsReset: true}, {ClosedAge: 90 * time.Second, IsReset: true}}, [4]int{unlimitedCount, 2, 4, 10}},
+		"two lost":                  {[]protocol.ResponseState{lostState, lostState}, [4]int{unlimitedCount, 29, 4, 10}},
 	} {
 		var applied []AppliedRequest
 		for number := range test.states {
@@ -115,9 +118,10 @@ func TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft(t *testing.T) {
 			}
 			applied = append(applied, request)
 		}
-		counts := [3]int{
+		counts := [4]int{
 			countRefusals(newDetector(test.states...), commandDigest, 0, applied...),
 			countRefusals(newDetector(test.states...), commandDigest, 1, applied...),
+			countRefusals(newDetector(test.states...), proxiedDigest, 0, applied...),
 			countRefusals(newDetector(test.states...), unknownDigest, 1, applied...),
 		}
 		if counts != test.expected {
@@ -128,10 +132,45 @@ func TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft(t *testing.T) {
 
 func TestRepeatedCommandSucceedsAfterItsRetriesWereRefused(t *testing.T) {
 	detector := newDetector(lostState)
-	for connectionID, expected := range []bool{true, true, false} {
-		if isRefused(detector, newAttempt(commandDigest, uint64(connectionID/2)), newApplied(0)) != expected {
-			t.Fatalf("request %d: Finish did not return %v", connectionID, expected)
+	for index, connectionID := range []uint64{1, 1, 2, 2, 2} {
+		if expected := index < 4; isRefused(detector, newAttempt(commandDigest, connectionID), newApplied(0)) != expected {
+			t.Fatalf("request %d: Finish did not return %v", index, expected)
 		}
+	}
+}
+
+func TestRefusalsOfOtherConnectionsDoNotExtendTheRetryDelay(t *testing.T) {
+	detector, applied := newDetector(crashedState), newApplied(0)
+	applied.Age = protocol.MaxUnmarkedRetryDelay
+	isRefused(detector, newAttempt(commandDigest, 1), applied)
+	applied.Age += time.Minute
+	if counts := [2]int{countRefusals(detector, commandDigest, 1, applied), countRefusals(detector, commandDigest, 2, applied)}; counts != [2]int{1, 0} {
+		t.Errorf("the refused connection and another one get %v refusals, expected 1 and 0", counts)
+	}
+}
+
+func TestResponseOfAnIdleConnectionCanStillBeLost(t *testing.T) {
+	states := []protocol.ResponseState{{SettledAge: time.Hour, IsIdle: true}}
+	detector := newDetector(states...)
+	for _, expected := range []bool{false, true} {
+		if isRefused(detector, newAttempt(commandDigest, 1), newApplied(0)) != expected {
+			t.Errorf("Finish did not return %v in the state %+v", expected, states[0])
+		}
+		states[0] = lostState
+	}
+}
+
+func TestLogHolderAnswersForACrashedGateway(t *testing.T) {
+	nodes := []clustermap.Node{{ID: 1, Address: "gateway"}, {ID: 2, State: clustermap.NodeLost}, {ID: 3, State: clustermap.NodeDown}, {ID: 4, Address: "holder", State: clustermap.NodeUp}}
+	detector := &Detector{Scheduler: sched.Real{}, Maps: fixedMaps{&clustermap.Map{Nodes: nodes}}}
+	detector.QueryGateway = func(address string, _ []byte) ([]byte, error) {
+		if address == "holder" {
+			return deliveredState.Encode(), nil
+		}
+		return crashedState.Encode(), nil
+	}
+	if isRefused(detector, newAttempt(commandDigest, 1), newApplied(0)) {
+		t.Error("the request is refused, although the holder knows that the response was delivered")
 	}
 }
 
@@ -164,8 +203,10 @@ func TestCrashOfAGatewayDoesNotAddUpEarlierCalls(t *testing.T) {
 		repeated = append(repeated, request)
 	}
 	for _, applied := range [][]AppliedRequest{alternating, repeated} {
-		if count := countRefusals(newDetector(crashedState), commandDigest, 1, applied...); count != 2 {
-			t.Errorf("%d refusals, expected 2", count)
+		for _, digest := range []protocol.RequestDigest{commandDigest, proxiedDigest} {
+			if count := countRefusals(newDetector(crashedState), digest, 1, applied...); count != 2 {
+				t.Errorf("%d refusals of %+v, expected 2", count, digest)
+			}
 		}
 	}
 }

@@ -55,10 +55,13 @@ func newPresignedProfile(signatureHash uint32) *retryProfile {
 	return &retryProfile{product: strconv.FormatUint(uint64(signatureHash), 10), maxAttemptCount: 2, needsFailure: true}
 }
 
+// crtProduct is the CRT transfer client. It repeats the headers that an SDK has built for the first attempt, with a new signature.
+const crtProduct = "CRTS3NativeClient/"
+
 // unmarkedProfiles are the clients that do not number their attempts.
 var unmarkedProfiles = []retryProfile{
 	// The CRT transfer client of the AWS CLI names both products.
-	{product: "CRTS3NativeClient/", maxAttemptCount: 6, retryDelay: 2 * time.Second, proxiedRetryDelay: 2 * time.Second, isCommand: true},
+	{product: crtProduct, maxAttemptCount: 6, retryDelay: 2 * time.Second, proxiedRetryDelay: 2 * time.Second, isCommand: true},
 	{product: "aws-cli/", maxAttemptCount: 3, retryDelay: 5 * time.Minute, proxiedRetryDelay: 2 * time.Second, isCommand: true},
 	// The count is that of s5cmd.
 	{product: "aws-sdk-go/1", maxAttemptCount: 11, isCommand: true},
@@ -98,6 +101,11 @@ func findRetryProfile(userAgent, sdkID, attempt string, isUploadStep bool) *retr
 		return &libraryProfile
 	}
 	return nil
+}
+
+// mayFollowAttempt reports whether a request with an ID may not be the first attempt of its call. attempt is amz-sdk-request.
+func mayFollowAttempt(userAgent, attempt string) bool {
+	return !hasAttemptField(attempt, "attempt=1") || strings.Contains(userAgent, crtProduct)
 }
 
 // hasAttemptField parses amz-sdk-request, such as "attempt=1; max=3".

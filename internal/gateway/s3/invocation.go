@@ -41,7 +41,7 @@ func (r *request) identifyWrite() error {
 	if profile == &rcloneCommitProfile && !r.server.credentials.maps.GetMap().HasLevel(clustermap.Level4) {
 		profile = nil
 	}
-	current.isRetry = sdkID != "" && !hasAttemptField(attempt, "attempt=1")
+	current.isRetry = sdkID != "" && mayFollowAttempt(r.Headers.Get("user-agent"), attempt)
 	if sdkID != "" && profile == nil {
 		current.invocationID = r.deriveInvocationID(sdkID, "")
 		current.signatureHash ^= uint32(xxh3.HashStringSeed(attempt, current.invocationID.GetShortID()))
@@ -70,9 +70,12 @@ func (r *request) identifyWrite() error {
 		current.fallbackID = r.deriveInvocationID(sdkID, "")
 	}
 	// HAProxy resets its idle connections, and shows itself by default only by the lower case of header names.
-	hasLowerCase := profile.isUnknown && bytes.Contains(r.exchange.Request.Header.RawHeaders(), []byte("host: "))
-	response := profile.newResponse(isProxied || hasLowerCase, r.Headers.Has(resettingProxyHeader))
+	hasLowerCase := bytes.Contains(r.exchange.Request.Header.RawHeaders(), []byte("host: "))
+	isProxyResetting := r.Headers.Has(resettingProxyHeader)
+	response := profile.newResponse(isProxied || profile.isUnknown && hasLowerCase, isProxyResetting)
 	response.socket, response.hasProxy = &r.connection.socket, isProxied
+	hasOwnConnection := isProxyResetting || !isProxied && !hasLowerCase
+	response.mayBeHeld = hasOwnConnection && !profile.needsFailure && (isProxyResetting || r.server.loadBalancers.hasProbed(response.socket))
 	r.connection.lastResponse.Store(r.server.responses.add(response))
 	var ignoredParameter string
 	if profile == &rcloneCommitProfile {
@@ -80,7 +83,7 @@ func (r *request) identifyWrite() error {
 	}
 	current.digest = protocol.RequestDigest{
 		Hash: r.deriveInvocationID(sdkID, ignoredParameter).GetShortID(), MaxAttemptCount: profile.maxAttemptCount,
-		HasUnknownClient: profile.isUnknown, IsFromCommand: profile.isCommand && !isProxied,
+		HasUnknownClient: profile.isUnknown, IsFromCommand: profile.isCommand && hasOwnConnection,
 		Response: protocol.ResponseID{Node: uint32(r.server.config.GetNodeID()), Number: response.number},
 	}
 	return nil

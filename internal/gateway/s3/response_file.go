@@ -13,10 +13,10 @@ import (
 
 // The response file tells the next process which responses of a stopped one were delivered. It is a version byte, the
 // range of the numbers, and those that have not expired. From version 2, each has its settledAt and closedAt in Unix
-// milliseconds. Without the file, the responses of earlier processes are unknown.
+// milliseconds. From version 3, isOpen and isReset follow. Other nodes get the same bytes: see response_copies.go.
 const (
 	responseFileName    = "s3-responses"
-	responseFileVersion = 2
+	responseFileVersion = 3
 )
 
 // stoppedResponses is the content of the response file.
@@ -25,30 +25,26 @@ type stoppedResponses struct {
 	unexpired                map[uint32]stoppedResponse
 }
 
-// stoppedResponse has wall times. closedAt is Unix time 0 for a lost response.
+// stoppedResponse has wall times. closedAt is zero for a lost response.
 type stoppedResponse struct {
 	settledAt, closedAt time.Time
+	// isOpen means that the connection had not ended, so that its later events are unknown.
+	isOpen, isReset bool
 }
 
-func (s *stoppedResponses) getSettledAge(number uint32) time.Duration {
-	if number-s.firstNumber >= s.numberCount {
-		return unknownAge
-	}
-	if response, isFound := s.unexpired[number]; isFound {
-		return max(time.Since(response.settledAt), 0)
-	}
-	return deliveredAge
-}
-
-func (s *stoppedResponses) getClosedAge(number uint32) time.Duration {
-	switch response, isFound := s.unexpired[number]; {
+func (s *stoppedResponses) getState(number uint32) protocol.ResponseState {
+	response, isFound := s.unexpired[number]
+	switch {
+	case number-s.firstNumber >= s.numberCount, response.isOpen:
+		return protocol.ResponseState{SettledAge: unknownAge}
 	case !isFound:
-		return deliveredAge
-	case response.closedAt.UnixMilli() == 0:
-		return 0
-	default:
-		return max(time.Since(response.closedAt), 1)
+		return protocol.ResponseState{SettledAge: deliveredAge, ClosedAge: deliveredAge}
 	}
+	state := protocol.ResponseState{SettledAge: max(time.Since(response.settledAt), 0), IsReset: response.isReset}
+	if !response.closedAt.IsZero() {
+		state.ClosedAge = max(time.Since(response.closedAt), 1)
+	}
+	return state
 }
 
 // SaveResponses follows Shutdown.
@@ -90,25 +86,39 @@ func (l *responseLog) encode() []byte {
 			closedAt = convertTime(response.closedAt)
 		}
 		content = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUint32(content, number), settledAt), closedAt)
+		content = wire.AppendBool(wire.AppendBool(content, response.socket != nil), response.isReset)
 	}
 	return content
 }
 
 func (l *responseLog) decode(content []byte) {
-	reader := wire.NewReader(content)
-	version := reader.Byte()
-	stopped := stoppedResponses{firstNumber: reader.Uint32(), numberCount: reader.Uint32(), unexpired: map[uint32]stoppedResponse{}}
-	readTime := func() time.Time { return time.UnixMilli(int64(reader.Uvarint())) }
-	for reader.Len() > 0 && reader.Err() == nil {
-		if number := reader.Uint32(); version == 1 {
-			stopped.unexpired[number] = stoppedResponse{time.Now().Add(protocol.MaxUnmarkedRetryDelay), time.Now().Add(-deliveredAge)}
-		} else {
-			stopped.unexpired[number] = stoppedResponse{readTime(), readTime()}
-		}
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if (version == 1 || version == responseFileVersion) && reader.Err() == nil {
+	if stopped, isValid := decodeResponses(content, time.UnixMilli); isValid {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
 		l.stopped = stopped
 	}
+}
+
+// decodeResponses reads a result of responseLog.encode. convertTime takes the Unix milliseconds of the writer's clock.
+func decodeResponses(content []byte, convertTime func(int64) time.Time) (stopped stoppedResponses, isValid bool) {
+	reader := wire.NewReader(content)
+	version := reader.Byte()
+	stopped = stoppedResponses{firstNumber: reader.Uint32(), numberCount: reader.Uint32(), unexpired: map[uint32]stoppedResponse{}}
+	readTime := func() time.Time {
+		if milliseconds := int64(reader.Uvarint()); milliseconds != 0 {
+			return convertTime(milliseconds)
+		}
+		return time.Time{}
+	}
+	for reader.Len() > 0 && reader.Err() == nil {
+		switch number := reader.Uint32(); version {
+		case 1:
+			stopped.unexpired[number] = stoppedResponse{settledAt: time.Now().Add(protocol.MaxUnmarkedRetryDelay), closedAt: time.Now().Add(-deliveredAge)}
+		case 2:
+			stopped.unexpired[number] = stoppedResponse{settledAt: readTime(), closedAt: readTime()}
+		default:
+			stopped.unexpired[number] = stoppedResponse{readTime(), readTime(), reader.Bool(), reader.Bool()}
+		}
+	}
+	return stopped, version >= 1 && version <= responseFileVersion && reader.Err() == nil
 }

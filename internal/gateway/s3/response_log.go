@@ -8,6 +8,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -34,6 +35,8 @@ type responseLog struct {
 	ended []uint32
 	// stopped describes an earlier process.
 	stopped stoppedResponses
+	// changedAt is when a response was last removed or ended. copiedAt precedes the last copy that its holders have received.
+	changedAt, copiedAt time.Duration
 }
 
 // loggedResponse is guarded by the mutex of its responseLog.
@@ -51,6 +54,8 @@ type loggedResponse struct {
 	isFinal bool
 	// hasProxy means that an HTTP proxy shows itself. isReset is protocol.ResponseState.IsReset.
 	hasProxy, isReset bool
+	// mayBeHeld means that a load balancer acknowledges the response, and keeps the connection while it cannot pass that on.
+	mayBeHeld bool
 	// closedAt is when the connection has ended after the response, or 0.
 	closedAt time.Duration
 	// The caller counts as waiting until settledAt, and its retry arrives before expiresAt.
@@ -71,7 +76,7 @@ func (l *responseLog) add(added *loggedResponse) *loggedResponse {
 
 // removeResponse requires the mutex.
 func (l *responseLog) removeResponse(response *loggedResponse) {
-	response.socket = nil
+	response.socket, l.changedAt = nil, sched.Real{}.Now()
 	delete(l.unconfirmed, response.number)
 }
 
@@ -79,7 +84,7 @@ func (l *responseLog) removeResponse(response *loggedResponse) {
 func (l *responseLog) endResponse(response *loggedResponse, retryDelay time.Duration) {
 	now := sched.Real{}.Now()
 	response.socket, response.settledAt, response.expiresAt = nil, now+retryDelay, now+retryDelay+retryTransitTime
-	l.ended = append(l.ended, response.number)
+	l.ended, l.changedAt = append(l.ended, response.number), now
 	for len(l.ended) > maxEndedResponseCount || l.unconfirmed[l.ended[0]].expiresAt < now {
 		delete(l.unconfirmed, l.ended[0])
 		l.ended = l.ended[1:]
@@ -142,6 +147,9 @@ func (c *connection) noteClose() {
 		default:
 			response.closedAt = sched.Real{}.Now()
 			isIdle := !response.isFinal && c.socket.getState() != socketClosed
+			if isIdle && response.mayBeHeld {
+				response.retryDelay = protocol.MaxUnmarkedRetryDelay
+			}
 			log.endResponse(response, response.retryDelay)
 			// Whatever holds the response may also hold this close.
 			if isIdle {
@@ -168,7 +176,11 @@ func (r *loggedResponse) isSent() bool {
 }
 
 // GetResponseState serves rpc.MethodQueryResponse.
-func (s *Server) GetResponseState(number uint32) protocol.ResponseState {
+func (s *Server) GetResponseState(id protocol.ResponseID) protocol.ResponseState {
+	if clustermap.NodeID(id.Node) != s.config.GetNodeID() {
+		return s.responseCopies.getState(id)
+	}
+	number := id.Number
 	for deadline := time.Now().Add(maxDeliveryWait); ; time.Sleep(deliveryPollInterval) {
 		if age, isInFlight := s.responses.getSettledAge(number); !isInFlight || time.Now().After(deadline) {
 			state := s.responses.describeConnection(number)
@@ -178,13 +190,15 @@ func (s *Server) GetResponseState(number uint32) protocol.ResponseState {
 	}
 }
 
-// describeConnection leaves SettledAge unset.
+// describeConnection returns a state whose SettledAge the caller sets.
 func (l *responseLog) describeConnection(number uint32) (state protocol.ResponseState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch response := l.unconfirmed[number]; {
+	case number-l.firstNumber >= l.numberCount:
+		state = l.stopped.getState(number)
 	case response == nil:
-		state.ClosedAge = l.stopped.getClosedAge(number)
+		state.ClosedAge = deliveredAge
 	case response.socket != nil:
 		state.IsIdle = response.isIdle()
 	case response.closedAt != 0:
@@ -205,14 +219,14 @@ func (l *responseLog) getSettledAge(number uint32) (age time.Duration, isInFligh
 	response, now := l.unconfirmed[number], sched.Real{}.Now()
 	switch {
 	case number-l.firstNumber >= l.numberCount:
-		return l.stopped.getSettledAge(number), false
+		return l.stopped.getState(number).SettledAge, false
 	case response == nil, response.socket == nil && now > response.expiresAt:
 		return deliveredAge, false
 	case response.socket == nil:
 		// The leader may refuse attempts for a while, and its successor must get the same answer.
 		response.keepForRetries()
 		return max(now-response.settledAt, 0), false
-	case response.retryDelay > 0:
+	case response.retryDelay > 0, response.mayBeHeld:
 		return 0, !response.isIdle()
 	}
 	if response.isIdle() {

@@ -3,6 +3,9 @@ package s3
 import (
 	"testing"
 	"time"
+
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/transport/protocol"
 )
 
 func TestQueriedResponseStaysInDoubtForTheNextLeader(t *testing.T) {
@@ -57,4 +60,11 @@ func TestRcloneHasADigestUnlessItsWriteIsAStepOfAnUpload(t *testing.T) {
 	checkEqual(t, "profile of a delete", findRetryProfile("rclone/v1.73.3", "a", "attempt=1; max=10", false), &rcloneCommitProfile)
 	checkEqual(t, "attempts of a put", findRetryProfile("rclone/v1.73.3", "a", "attempt=1; max=1", false).maxAttemptCount, 30)
 	checkEqual(t, "profile of a part", findRetryProfile("rclone/v1.73.3", "a", "attempt=1; max=10", true), nil)
+}
+
+func TestResponseFileOfVersion2IsRead(t *testing.T) {
+	var log responseLog
+	log.decode(append(wire.AppendUvarint([]byte{2, 7, 0, 0, 0, 2, 0, 0, 0, 8, 0, 0, 0}, uint64(time.Now().Add(time.Hour).UnixMilli())), 0))
+	checkEqual(t, "settled age of a delivered response", log.stopped.getState(7).SettledAge, deliveredAge)
+	checkEqual(t, "state of a lost response", log.stopped.getState(8), protocol.ResponseState{})
 }

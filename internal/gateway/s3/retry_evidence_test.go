@@ -90,13 +90,25 @@ func (f retryFixture) checkForkedCalls() {
 	}
 }
 
+// checkCRTRetry repeats "attempt=1" with a later signature, as the CRT transfer client of boto3 does.
+func (f retryFixture) checkCRTRetry() {
+	call := newPutCall("/tiles/crt", "first").withHeader("user-agent", "Botocore/1.43.107 md/awscrt#0.31.2 CRTS3NativeClient/0.1.x")
+	first := f.requireSuccess(call, 1)
+	f.requireSuccess(newDeleteCall(call.target), 0)
+	time.Sleep(time.Second)
+	f.requireStatus(first, call, 1)
+	f.requireReadStatus("404", call.target)
+}
+
+// startProcess returns a fixture with a connection of its own.
+func (f retryFixture) startProcess() retryFixture {
+	transport := &http.Transport{MaxConnsPerHost: 1}
+	f.Cleanup(transport.CloseIdleConnections)
+	return retryFixture{f.T, f.cluster, &http.Client{Transport: transport}}
+}
+
 // checkUnmarkedCalls sends the requests of the AWS CLI, each of whose processes has its own connections.
 func (f retryFixture) checkUnmarkedCalls() {
-	startProcess := func() retryFixture {
-		transport := &http.Transport{MaxConnsPerHost: 1}
-		f.Cleanup(transport.CloseIdleConnections)
-		return retryFixture{f.T, f.cluster, &http.Client{Transport: transport}}
-	}
 	fromCLI := func(call sdkCall) sdkCall { return call.withHeader("user-agent", "aws-cli/2.34.24") }
 	batchDelete := sdkCall{method: "POST", target: "/tiles?delete", body: "<Delete><Object><Key>cli-batch</Key></Object></Delete>"}
 	for _, test := range []struct {
@@ -111,9 +123,9 @@ func (f retryFixture) checkUnmarkedCalls() {
 		{"/tiles/cli-new", newPutCall("/tiles/cli-new", "first").withHeader("if-none-match", "*"), newDeleteCall("/tiles/cli-other"), "200", "412"},
 	} {
 		call := fromCLI(test.call)
-		startProcess().requireSuccess(call, 0)
+		f.startProcess().requireSuccess(call, 0)
 		f.requireSuccess(test.later, 0)
-		second := startProcess()
+		second := f.startProcess()
 		for range 2 {
 			second.requireStatus("500", call, 0)
 			f.requireReadStatus(test.laterStatus, test.target)
@@ -121,8 +133,19 @@ func (f retryFixture) checkUnmarkedCalls() {
 		second.requireStatus(test.secondStatus, call, 0)
 	}
 	// A further request on its connection shows that a response has arrived.
-	process, call := startProcess(), fromCLI(newPutCall("/tiles/cli-confirmed", "same"))
+	process, call := f.startProcess(), fromCLI(newPutCall("/tiles/cli-confirmed", "same"))
 	process.requireSuccess(call, 0)
 	process.requireSuccess(newDeleteCall(call.target), 0)
-	startProcess().requireSuccess(call, 0)
+	f.startProcess().requireSuccess(call, 0)
+}
+
+// checkHeldResponse leaves the connection of s5cmd's call idle, as a load balancer does that cannot reach its caller.
+func (f retryFixture) checkHeldResponse() {
+	call := newDeleteCall("/tiles/held").withHeader("user-agent", "aws-sdk-go/1.44.298")
+	first := f.startProcess()
+	first.requireReadStatus("200", "/_stripeseal/ready")
+	first.requireSuccess(call, 0)
+	f.requireSuccess(newPutCall(call.target, "later"), 0)
+	f.startProcess().requireStatus("500", call, 0)
+	f.requireReadStatus("200", call.target)
 }

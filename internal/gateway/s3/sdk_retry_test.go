@@ -170,5 +170,7 @@ func TestSDKRetryOfEachKindOfWriteGetsItsFirstResponse(t *testing.T) {
 
 	f.checkRetriesAfterLaterRefusals()
 	f.checkForkedCalls()
+	f.checkCRTRetry()
 	f.checkUnmarkedCalls()
+	f.checkHeldResponse()
 }

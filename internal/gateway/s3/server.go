@@ -139,6 +139,8 @@ type Server struct {
 	attached       sched.Event
 	requestCounts  requestCounts
 	responses      responseLog
+	responseCopies responseCopies
+	loadBalancers  loadBalancers
 	isShuttingDown atomic.Bool
 }
 
@@ -337,6 +339,9 @@ func (r *request) isExtraPath() bool {
 func (r *request) serveExtraPath() error {
 	if r.connection.hasUnreadBody.Load() || !r.isRead() {
 		return errMethodNotAllowed
+	}
+	if r.Path == readinessPath {
+		r.server.loadBalancers.recordProbe(&r.connection.socket)
 	}
 	r.server.extraHandler(r.exchange)
 	return nil

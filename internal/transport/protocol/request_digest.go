@@ -60,6 +60,17 @@ type ResponseID struct {
 	Node, Number uint32
 }
 
+// Encode returns the request of rpc.MethodQueryResponse.
+func (id ResponseID) Encode() []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(nil, id.Number), id.Node)
+}
+
+// DecodeResponseID reads the result of ResponseID.Encode.
+func DecodeResponseID(body []byte) ResponseID {
+	reader := wire.NewReader(body)
+	return ResponseID{Number: uint32(reader.Uvarint()), Node: uint32(reader.Uvarint())}
+}
+
 // IsSet reports whether the digest describes a request.
 func (d RequestDigest) IsSet() bool { return d.Hash != 0 }
 

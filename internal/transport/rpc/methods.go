@@ -166,8 +166,10 @@ const (
 
 // Package s3: 310 to 319.
 const (
-	// MethodQueryResponse takes a protocol.ResponseID's Number. Its response is a protocol.ResponseState.
+	// MethodQueryResponse takes a protocol.ResponseID. Its response is a protocol.ResponseState.
 	MethodQueryResponse = Method(310)
+	// MethodCopyResponses takes the response log of another gateway, and returns nothing.
+	MethodCopyResponses = 311 | Bulk
 )
 
 // Package health: 300 to 309.

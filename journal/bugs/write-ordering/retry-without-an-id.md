@@ -100,7 +100,9 @@ Behind a proxy that shows nothing and resets its connections, a command can ther
 An orderly close does not, since that is also the input of a command that is run twice. `TestRefusalsCoverTheAttemptsThatTheWaitingCallersHaveLeft` has the case.
 
 Its checker also showed that a response with `Connection: close`, as from a stopping gateway, counted as delivered without an acknowledgement. The gateway now waits up to 200 ms for that before it closes.
-With its packets dropped, 20 of 20 later puts were lost before, and none after. Only that script tests it, since dropping packets needs root.
+With its packets dropped, 20 of 20 later puts were lost before, and none after. `TestFinalResponseIsDeliveredOnlyIfItIsAcknowledged` drops them with a socket filter.
+
+The sums above now apply only where connections identify no caller. Elsewhere [each connection has its own count](equal-call-uses-up-refusals.md).
 
 ## What remains
 
