@@ -9,6 +9,7 @@
 4. **270 machines, once 50 serve the peak.** Does that hold with hosts that withhold more, and with rarely used connections, so that a full-size run is worth its cost?
 5. **600 machines.** 270 served the whole peak through the loss, and 50 did in three of the last four runs. Do 600? What are L5 and L10 there, what does an expiry wave cost, and what happens at 1.5 times the peak?
 6. **50 machines, after the fixes of slow nodes and of the gateway's limiter.** These avoid several slow nodes sooner, and decode around two. Does that bring back the work that overload adds? Only hosts that withhold cores have shown it.
+7. **50 machines, d058243f alternately with c9ba4a74, four runs each.** The worst run of question 6 was the newer build's. Is that a regression, and where do the requests of such a stall wait?
 
 The first five cost about 930 core-hours, of which [the full size](where-the-time-goes-level-4.md) took 575. No answer of any run was wrong.
 
