@@ -33,6 +33,8 @@ type Bucket struct {
 	Policy         DeletionPolicy
 	// HasWholeDirectories means that no shard splits inside a directory of the bucket, so that no boundary stores a name.
 	HasWholeDirectories bool
+	// HasFailedOver means that the bucket was a backup, and has become the main copy.
+	HasFailedOver bool
 }
 
 func newBucket(clusterMap *clustermap.Map, name string) Bucket {
@@ -40,6 +42,7 @@ func newBucket(clusterMap *clustermap.Map, name string) Bucket {
 	return Bucket{
 		Name: name, CreatedAt: bucket.CreatedAt, Lifecycle: slices.Clone(bucket.Lifecycle), CORS: bucket.CORS,
 		Quota: bucket.Quota, IsQuotaReached: bucket.IsQuotaReached, Policy: bucket.Policy, HasWholeDirectories: bucket.HasWholeDirectories,
+		HasFailedOver: !bucket.Backup.FailedOverAt.IsZero(),
 	}
 }
 

@@ -28,17 +28,17 @@ func (c *Client) UpdateFollower(ctx context.Context, request protocol.FollowerRe
 	return response.Follower, nil
 }
 
-// ListOrigins is for the S3 gateway. It returns the directories that followers copy into the directory prefix of bucket.
-func (c *Client) ListOrigins(ctx context.Context, bucket, prefix string) ([]clustermap.Origin, error) {
+// ListOrigins is for the S3 gateway and `import`. It returns the directories that followers copy into the directory prefix of bucket.
+func (c *Client) ListOrigins(ctx context.Context, bucket, prefix string) (list protocol.OriginList, err error) {
 	name := clustermap.FollowerName{Bucket: bucket, Prefix: prefix}
 	stored, err := c.UpdateFollower(ctx, protocol.FollowerRequest{Follower: clustermap.Follower{FollowerName: name}, ListsOrigins: true})
 	// A control leader of an earlier release refuses the request, and stores no origins.
 	if errors.Is(err, ErrInvalid) {
-		return nil, nil
+		return list, nil
 	} else if stored == nil {
-		return nil, err
+		return list, err
 	}
-	return stored.Progress.Origins, nil
+	return protocol.OriginList{Origins: stored.Progress.Origins, Failover: stored.Failover}, nil
 }
 
 // CursorInfo is what `import --follow` needs to know of a cursor.

@@ -132,7 +132,7 @@ type Tile struct {
 	// MD5 is the MD5 of Data, if the caller has already computed it.
 	MD5 *[md5.Size]byte
 	// ModifiedAt, unless zero, is stored in place of the time of the write, if it is earlier. Lifecycle
-	// rules count from it, so it needs the verb import or admin on the key.
+	// rules count from it, so it needs the verb import or admin on the key. A bucket with a retention ignores it.
 	ModifiedAt time.Time
 	// CompletesNoSlide stores a marker, and makes its slide incomplete. Before feature level 4, the put fails with an
 	// error that matches errors.ErrUnsupported.

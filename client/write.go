@@ -268,8 +268,10 @@ func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part s
 	if len(response.Outcomes) != 0 && len(response.Outcomes) != len(mutations) {
 		return fmt.Errorf("%w: shard %d sent %d outcomes for %d mutations", ErrUnknownOutcome, part.shard, len(response.Outcomes), len(mutations))
 	}
+	hasRetention := c.maps.GetMap().Buckets[batch.bucket].Policy.Retention > 0
 	for index, entry := range part.entries {
 		result := &batch.results[entry.index]
+		mutations[index].IsBackdated = mutations[index].IsBackdated && !hasRetention
 		if result.Err = nil; len(response.Outcomes) > 0 {
 			result.Err = convertWriteOutcome(response.Outcomes[index], &response.Denials)
 			result.isUnchanged = response.Outcomes[index] == protocol.OutcomeUnchanged

@@ -237,6 +237,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A copied purge erases a tile that is deleted while it runs](bugs/backup/copied-purge-erases-later-delete.md)
 - [A copied purge ran before the deletes that the backup's retention had denied](bugs/backup/copied-purge-precedes-denied-deletes.md)
 - [The failback to a rebuilt main site drops every legal hold](bugs/backup/failback-drops-legal-holds.md)
+- [A failback took what the backup site had done as a backup for changes by its users](bugs/backup/failback-takes-backup-state-for-changes.md)
 - [`backup failover` hides a suspension, and enables revoked credentials](bugs/backup/failover-hides-suspension.md)
 - [Deleted tiles return to the backup](bugs/backup/follower-restores-deleted-tiles.md)
 - [A follower copies again every tile of a plain import](bugs/backup/follower-rewrites-imported-tiles.md)
@@ -251,6 +252,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A renamed tile is missing from the backup under both names](bugs/backup/renamed-tile-missing-under-both-names.md)
 - [Under the shipped unit, two followers keep replacing each other](bugs/backup/replaced-follower-restarts.md)
 - [A reset confirmed the deletes up to the follower's next start](bugs/backup/reset-confirms-later-deletes.md)
+- [A backup with a retention kept metadata that the main site had undone](bugs/backup/restored-attributes-are-not-copied.md)
 - [A copied retention denies the changes that preceded it](bugs/backup/retention-precedes-earlier-changes.md)
 - [A credential that was revoked after a failback's reset was never copied again](bugs/backup/revocation-after-failback-is-permanent.md)
 - [The failover of a second bucket enables a revoked credential](bugs/backup/second-failover-enables-revoked-credential.md)
@@ -385,6 +387,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Numbered directories were completed together, or lost their markers](bugs/completion/numbered-siblings-completed-together.md)
 - [`upload` completes a partial copy that is a valid slide by itself](bugs/completion/partial-copy-is-a-valid-slide.md)
 - [Python's `require_complete` missed changes, and refused complete slides](bugs/completion/python-require-complete.md)
+- [A Zarr store without the suffix `.zarr` stays complete after a named level is deleted](bugs/completion/store-without-suffix-stays-complete.md)
 - [A system file kept `upload` from storing a marked slide](bugs/completion/system-file-stops-watch.md)
 - [`upload` took "cannot tell" for "finished"](bugs/completion/upload-accepts-unknown-as-finished.md)
 - [`upload` completed a slide of two specimens, or one that was deleted meanwhile](bugs/completion/upload-completed-mixed-or-deleted-slide.md)

@@ -53,3 +53,21 @@ The host withheld much processor time: 17, 127 and 91 s in the runs of 35b706de,
 | L1, full redundancy after the loss, s | 30; 31; 23 | 43; 27; 23 |
 
 T1 and T2 are no worse. In the two undisturbed pairs, C1 is 6 to 8% higher, and a put takes 0.6 ms longer. Neither build met L1's 20 ms in any run, and neither refused a request.
+
+## Rows to keep, at d058243f
+
+`bench_run` against 35b706de, alternately, `targets.sh r1 t3 native w5`. The host withheld 119 s of processor time from the first run of 35b706de, and at most 19 s from the others. No request failed.
+
+| | 35b706de | d058243f |
+|---|---|---|
+| R1, viewport p99, ms | 50; 51; 50 | 54; 53; 59 |
+| Its bulk scans, tiles a second | 32,836; 36,444; 42,977 | 32,522; 32,122; 34,963 |
+| T3, operations a second | 545,351; 601,875; 603,075 | 575,180; 603,334; 603,124 |
+| Batch puts a second | 167,227; 202,318; 193,218 | 176,791; 189,335; 203,842 |
+| Uploaded tiles a second | 308,938; 377,423; 378,126 | 339,376; 357,904; 388,477 |
+| Batch gets a second | 449,151; 497,363; 512,546 | 507,769; 499,838; 517,316 |
+| W5, all devices for each logical byte, on a disk | 3.54; 3.55; 3.53 | **4.22; 4.23; 4.23** |
+| Of that, the capacity disks | 1.21 | 1.21 |
+| Its put p50; p99, ms | 7.1, 6.5, 6.3; 18, 15, 16 | **11.1, 10.7, 9.5; 25, 24, 24** |
+
+R1 holds. T3 holds in two runs of three of each build; the first of each dropped requests. W5 and its latency are the cost of the second sync, in journals that are 70 s old.

@@ -196,14 +196,28 @@ def test_completion_of_a_zarr_image_includes_its_named_levels(client: Client, sl
         assert set(get_events(client).values()) == {"completed"}
 
 
-def test_zarr_image_without_one_of_its_levels_is_incomplete(client: Client) -> None:
+def delete_level_of_complete_image(client: Client, slide: str) -> None:
     attributes = {"multiscales": [{"datasets": [{"path": "s0"}, {"path": "s1"}]}]}
-    tiles = {"a.zarr/.zattrs": json.dumps(attributes).encode(), "a.zarr/s0/0": b"0", "a.zarr/s1/0": b"0"}
-    client.upload(tiles, complete="a.zarr")
-    assert len(list(client.scan("a.zarr/", require_complete=True))) == len(tiles)
-    client.delete_batch(client.list_keys("a.zarr/s1/"))
+    tiles = {f"{slide}.zattrs": json.dumps(attributes).encode(), f"{slide}s0/0": b"0", f"{slide}s1/0": b"0"}
+    tiles[f"{slide}.zgroup"] = b"{}"
+    client.upload(tiles)
+    client.complete_slide(slide)
+    assert len(list(client.scan(slide, require_complete=True))) == len(tiles)
+    client.delete_batch(client.list_keys(f"{slide}s1/"))
+
+
+@pytest.mark.parametrize("slide", ["a.zarr/", "image/"])
+def test_zarr_image_without_one_of_its_levels_is_incomplete(client: Client, slide: str) -> None:
+    delete_level_of_complete_image(client, slide)
     with pytest.raises(IncompleteSlideError, match=r"level 's1'|its last change is not"):
-        list(client.scan("a.zarr/", require_complete=True))
+        list(client.scan(slide, require_complete=True))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
+def test_feed_ends_the_completion_of_a_store_without_a_suffix(client: Client) -> None:
+    delete_level_of_complete_image(client, "image/")
+    time.sleep(5)  # The change of a named level reaches its image within 4 s.
+    assert get_events(client)["image/"] == "changed"
 
 
 def test_label_image_without_one_of_its_levels_is_incomplete(client: Client) -> None:

@@ -67,6 +67,39 @@ func (o Origin) Overlaps(other Origin) bool {
 	return o.BucketID == other.BucketID && ArePrefixesNested(o.Prefix, other.Prefix)
 }
 
+// Failover describes the time in which a directory was a backup, which a failback must not mistake for later changes.
+type Failover struct {
+	At time.Time `json:"at"`
+	// Source is what the directory followed, and CopiedUntil that of BackupSummary. Both are zero if unknown.
+	Source      Origin    `json:"source,omitzero"`
+	CopiedUntil time.Time `json:"copied_until,omitzero"`
+	// Expiries has the tiles that the bucket's lifecycle rules had expired by At.
+	Expiries []Expiry `json:"expiries,omitempty"`
+}
+
+// Expiry selects the tiles under Prefix that were modified before Cutoff.
+type Expiry struct {
+	Prefix string    `json:"prefix,omitempty"`
+	Cutoff time.Time `json:"cutoff"`
+}
+
+// ListExpiries returns what rules have expired by now, among the keys that start with prefix.
+func ListExpiries(rules []LifecycleRule, prefix string, now time.Time) (expiries []Expiry) {
+	for _, rule := range rules {
+		if cutoff, isDue := rule.GetCutoff(now); isDue && ArePrefixesNested(rule.Prefix, prefix) {
+			expiries = append(expiries, Expiry{Prefix: max(rule.Prefix, prefix), Cutoff: cutoff})
+		}
+	}
+	return expiries
+}
+
+// IsExpired reports whether one of expiries selects a tile.
+func IsExpired(expiries []Expiry, key string, modifiedAt time.Time) bool {
+	return slices.ContainsFunc(expiries, func(expiry Expiry) bool {
+		return strings.HasPrefix(key, expiry.Prefix) && modifiedAt.Before(expiry.Cutoff)
+	})
+}
+
 // ArePrefixesNested reports whether a key can start with both prefixes.
 func ArePrefixesNested(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
 
@@ -93,6 +126,8 @@ type Follower struct {
 	Progress FollowerProgress `json:"progress"`
 	// Summary is set only in the response to a request.
 	Summary BackupSummary `json:"summary,omitzero"`
+	// Failover is set only in the response to a request for the origins of a bucket that has failed over.
+	Failover *Failover `json:"failover,omitempty"`
 }
 
 // FollowerProgress is the part of a Follower that its process sets.

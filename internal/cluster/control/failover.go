@@ -1,6 +1,7 @@
 package control
 
 import (
+	"strings"
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -61,6 +62,23 @@ func planBackupChange(current *state, table followerTable, request *AdminRequest
 	}
 	changes, err := planFailover(current, request.Bucket, request.AppliesSettings, now)
 	return changes, nil, err
+}
+
+// describeFailover returns nil unless the bucket of name has failed over. A failover keeps the followers' last records.
+func (t followerTable) describeFailover(current *clustermap.Map, name clustermap.FollowerName) *clustermap.Failover {
+	bucket := current.Buckets[name.Bucket]
+	if bucket.Backup.FailedOverAt.IsZero() {
+		return nil
+	}
+	failover := &clustermap.Failover{At: bucket.Backup.FailedOverAt, Expiries: clustermap.ListExpiries(bucket.Lifecycle, name.Prefix, bucket.Backup.FailedOverAt)}
+	t, _ = t.selectValid(current)
+	for _, record := range t {
+		if origins := record.Progress.Origins; record.Bucket == name.Bucket && strings.HasPrefix(name.Prefix, record.Prefix) && len(origins) > 0 {
+			failover.Source, failover.CopiedUntil = origins[len(origins)-1], t.summarizeBackup(record.FollowerName).CopiedUntil
+			break
+		}
+	}
+	return failover
 }
 
 // planFailover removes what it activates from the standby, so that a repetition brings back no revoked credential.

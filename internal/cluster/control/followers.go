@@ -182,6 +182,7 @@ func (l *leader) commitFollower(request *protocol.FollowerRequest) (stored *clus
 		return &clustermap.Follower{
 			Progress: clustermap.FollowerProgress{Origins: l.group.getFollowers().listOrigins(current, request.Follower.FollowerName)},
 			Summary:  clustermap.BackupSummary{ResetAt: current.Buckets[request.Follower.Bucket].Backup.ResetAt},
+			Failover: l.group.getFollowers().describeFailover(current, request.Follower.FollowerName),
 		}, nil
 	}
 	err = l.commit(func(current *state) (entry command, err error) {

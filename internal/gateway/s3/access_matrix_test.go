@@ -45,8 +45,8 @@ func (emptyUploadStore) ListSlideRanges(context.Context, string, []tile.SlideRan
 	return protocol.SlideRangePage{}, nil
 }
 
-func (emptyUploadStore) ListOrigins(context.Context, string, string) ([]clustermap.Origin, error) {
-	return nil, nil
+func (emptyUploadStore) ListOrigins(context.Context, string, string) (protocol.OriginList, error) {
+	return protocol.OriginList{}, nil
 }
 
 // accessRule is a request, and the credentials that may send it.

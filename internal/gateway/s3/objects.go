@@ -12,7 +12,6 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -24,7 +23,7 @@ type ObjectStore interface {
 	FindLostTiles(ctx context.Context, bucket string, infos []client.Info) (map[string]bool, error)
 	ReadSlideStates(ctx context.Context, bucket string, slides []string) ([]client.SlideState, error)
 	ListSlideRanges(ctx context.Context, bucket string, ranges []tile.SlideRange) (protocol.SlideRangePage, error)
-	ListOrigins(ctx context.Context, bucket, prefix string) ([]clustermap.Origin, error)
+	ListOrigins(ctx context.Context, bucket, prefix string) (protocol.OriginList, error)
 	GetMaxObjectSize() int
 	PutObject(ctx context.Context, bucket string, source client.Object) (client.Info, error)
 	OpenRange(ctx context.Context, bucket string, info client.Info, offset, length int) *client.RangeReader

@@ -82,8 +82,8 @@ func (*meteringStore) CreateUpload(context.Context, string, string, client.Attri
 
 func (*meteringStore) AbortUpload(context.Context, string, string, string) error { return nil }
 
-func (*meteringStore) ListOrigins(context.Context, string, string) ([]clustermap.Origin, error) {
-	return nil, nil
+func (*meteringStore) ListOrigins(context.Context, string, string) (protocol.OriginList, error) {
+	return protocol.OriginList{}, nil
 }
 
 // formatSampleRequest returns a request of selected. An operation that takes a list gets a long one.

@@ -1,9 +1,6 @@
 package s3
 
-import (
-	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/transport/protocol"
-)
+import "stripeseal/internal/cluster/clustermap"
 
 const originsParameter = "origins"
 
@@ -13,9 +10,9 @@ func (r *request) listOrigins() error {
 	if err := r.checkScope(clustermap.VerbList, r.bucket, prefix); err != nil {
 		return err
 	}
-	origins, err := r.server.store.ListOrigins(r.connection.ctx, r.bucket, prefix)
+	list, err := r.server.store.ListOrigins(r.connection.ctx, r.bucket, prefix)
 	if err != nil {
 		return err
 	}
-	return r.writeJSON(protocol.OriginList{Origins: origins})
+	return r.writeJSON(list)
 }

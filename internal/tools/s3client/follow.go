@@ -14,7 +14,6 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -68,16 +67,15 @@ func (b *Bucket) ReadChanges(ctx context.Context, options client.ChangeOptions) 
 }
 
 // ListOrigins is that of client.Client. A source of an earlier release has none.
-func (b *Bucket) ListOrigins(ctx context.Context, prefix string) ([]clustermap.Origin, error) {
+func (b *Bucket) ListOrigins(ctx context.Context, prefix string) (list protocol.OriginList, err error) {
 	body, err := b.sendQuery(ctx, http.MethodGet, url.Values{"origins": {""}, "prefix": {prefix}}, nil)
 	if getStatusCode(err) == http.StatusNotImplemented {
-		return nil, nil
+		return list, nil
 	}
-	var list protocol.OriginList
 	if err == nil && json.Unmarshal(body, &list) != nil {
 		err = errors.New("the response is not a list of origins")
 	}
-	return list.Origins, err
+	return list, err
 }
 
 // expiredCursor is client.ErrCursorExpired with the source's message.

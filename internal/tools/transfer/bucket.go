@@ -61,6 +61,8 @@ type bucketImporter struct {
 	maxLaterSize int
 	// guard is the follower whose round this is, or nil.
 	guard *follower
+	// isListing means that the round compares slides that the source's feed has not named as changed.
+	isListing bool
 	// onUnsettled gets each key that has appeared or vanished in the source between two reads, so that the destination
 	// may be left with a version from before both.
 	onUnsettled func(key string)
@@ -129,6 +131,9 @@ func (i *bucketImporter) loadPolicy(ctx context.Context) error {
 	i.policy.hasRetention = bucket.Policy.Retention > 0
 	if len(bucket.Lifecycle) > 0 {
 		i.policy.holds, err = i.listHolds(ctx)
+	}
+	if err == nil && bucket.HasFailedOver && !i.policy.overwritesNewer {
+		i.policy.failoverCopiedUntil, err = i.findFailoverCopiedUntil(ctx)
 	}
 	return err
 }

@@ -5,7 +5,11 @@ import (
 	"context"
 	"maps"
 	"reflect"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
@@ -17,12 +21,44 @@ func hasTruncatedTime(existing *client.Info, listed s3client.Entry) bool {
 	return listed.ModifiedAt.Nanosecond() != 0 && existing.ModifiedAt.Equal(listed.ModifiedAt.Truncate(time.Second))
 }
 
-// compareFutureAttributes reports for each entry whether it is dated after now or hasTruncatedTime, and its copy in existing
+// exactCopySet remembers which of the destination's versions are copies of which in the source. A later pair may evict one.
+type exactCopySet struct {
+	allocation sync.Once
+	hashes     []atomic.Uint64
+}
+
+const exactCopyCapacity = 1 << 22
+
+// locateCopy returns the element that has hash if the set has the pair.
+func (s *exactCopySet) locateCopy(listed s3client.Entry, storedAt time.Time) (element *atomic.Uint64, hash uint64) {
+	s.allocation.Do(func() { s.hashes = make([]atomic.Uint64, exactCopyCapacity) })
+	hash = xxh3.HashStringSeed(listed.Key, xxh3.HashStringSeed(listed.ETag, uint64(listed.ModifiedAt.UnixMilli()))+uint64(storedAt.UnixMilli()))
+	return &s.hashes[hash%exactCopyCapacity], hash
+}
+
+func (i *bucketImporter) addExactCopy(listed s3client.Entry, storedAt time.Time) {
+	if i.guard != nil && i.policy.hasRetention {
+		element, hash := i.guard.exactCopies.locateCopy(listed, storedAt)
+		element.Store(hash)
+	}
+}
+
+// mayBeRestored reports whether listed may have replaced the version that existing is a copy of. Under a retention, both a
+// restored version and a copied one are older than existing. A comparison leaves that to the round in which the feed names the restore.
+func (i *bucketImporter) mayBeRestored(listed s3client.Entry, existing *client.Info) bool {
+	if i.guard == nil || !i.policy.hasRetention || !i.policy.overwritesNewer || i.isListing || listed.CompareTime(existing.ModifiedAt) >= 0 {
+		return false
+	}
+	element, hash := i.guard.exactCopies.locateCopy(listed, existing.ModifiedAt)
+	return element.Load() != hash
+}
+
+// compareFutureAttributes reports for each entry whether it is dated after now, hasTruncatedTime or mayBeRestored, and its copy in existing
 // has the same content but may have other attributes. The times cannot show a change of such a copy.
 func (i *bucketImporter) compareFutureAttributes(ctx context.Context, entries []s3client.Entry, existing []client.Result, now time.Time) []bool {
 	var indexes []int
 	for index, listed := range entries {
-		if stored := &existing[index]; stored.Err == nil && (listed.ModifiedAt.After(now) || hasTruncatedTime(&stored.Info, listed)) && hasContent(&stored.Info, listed) {
+		if stored := &existing[index]; stored.Err == nil && (listed.ModifiedAt.After(now) || hasTruncatedTime(&stored.Info, listed) || i.mayBeRestored(listed, &stored.Info)) && hasContent(&stored.Info, listed) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -31,6 +67,9 @@ func (i *bucketImporter) compareFutureAttributes(ctx context.Context, entries []
 		index := indexes[position]
 		source, err := i.Source.HeadObject(ctx, entries[index])
 		mayDiffer[index] = err != nil || !reflect.DeepEqual(normalizeAttributes(source.Attributes), normalizeAttributes(existing[index].Info.Attributes))
+		if !mayDiffer[index] {
+			i.addExactCopy(entries[index], existing[index].Info.ModifiedAt)
+		}
 	})
 	return mayDiffer
 }

@@ -119,6 +119,9 @@ func (i *bucketImporter) uploadCopies(ctx context.Context, copies []*tileCopy) e
 	for index, result := range results {
 		switch target := copies[index]; {
 		case result.Err == nil:
+			if !target.isUnchanged {
+				i.addExactCopy(target.listed, result.Info.ModifiedAt)
+			}
 			i.addCopied(target.objectCopy, target.isVerified)
 		case isConflict(result.Err):
 			conflicts = append(conflicts, target.listed)

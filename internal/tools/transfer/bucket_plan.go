@@ -80,6 +80,10 @@ type copyPolicy struct {
 	overwritesNewer bool
 	// hasRetention means that the destination dates each copy by its arrival.
 	hasRetention bool
+	// failoverCopiedUntil, unless zero, means that the destination followed the source until this time, and has failed over.
+	failoverCopiedUntil time.Time
+	// sourceFailedOverAt, unless zero, means that the source followed the destination, and failed over at this time.
+	sourceFailedOverAt time.Time
 	// bucket, lifecycle and holds are those of the destination.
 	bucket    string
 	lifecycle []client.LifecycleRule
@@ -93,25 +97,28 @@ func (p copyPolicy) decideCopy(planned objectCopy, existing *client.Info, now ti
 	if existing != nil && (existing.MD5 != tile.LostMD5 || existing.Size != listed.Size) {
 		// Neither a time in the future nor the same whole second shows that the source's version is the later one.
 		order, isInFuture := listed.CompareTime(existing.ModifiedAt), listed.ModifiedAt.After(now)
-		isProtected := !p.overwritesNewer && (order < 0 || isInFuture || order == 0 && listed.ModifiedAt.Nanosecond() == 0)
+		// A restore after a failover gives a later change an earlier time.
+		wasCopied := listed.ModifiedAt.Before(p.failoverCopiedUntil)
+		// Under a retention, a source that was the destination's backup has dated each copy by its arrival.
+		isOwnCopy := listed.ModifiedAt.Before(p.sourceFailedOverAt)
+		isProtected := !p.overwritesNewer && (order < 0 || wasCopied || isInFuture || order == 0 && listed.ModifiedAt.Nanosecond() == 0)
 		switch {
 		// Without an ETag, only an equal time shows that the content is the same.
-		case hasContent(existing, listed) && !planned.hasOtherAttributes && (order == 0 || (isProtected || isInFuture || hasTruncatedTime(existing, listed) || p.hasRetention && order < 0) && listed.ETag != ""):
+		case hasContent(existing, listed) && !planned.hasOtherAttributes && (order == 0 || (isProtected || isInFuture || hasTruncatedTime(existing, listed) || p.hasRetention && order < 0 || isOwnCopy && order > 0) && listed.ETag != ""):
 			return decisionCurrent
 		case isProtected:
 			return decisionNewer
 		}
 	}
-	if p.holds.Find(p.bucket, planned.key) != nil {
-		return decisionCopy
-	}
 	// Every run would copy such a tile again, for the rule to delete it.
-	for _, rule := range p.lifecycle {
-		if cutoff, isDue := rule.GetCutoff(now); isDue && strings.HasPrefix(planned.key, rule.Prefix) && listed.ModifiedAt.Before(cutoff) {
-			return decisionExpired
-		}
+	if p.holds.Find(p.bucket, planned.key) == nil && p.isExpired(planned.key, listed.ModifiedAt, now) {
+		return decisionExpired
 	}
 	return decisionCopy
+}
+
+func (p copyPolicy) isExpired(key string, modifiedAt, now time.Time) bool {
+	return clustermap.IsExpired(clustermap.ListExpiries(p.lifecycle, key, now), key, modifiedAt)
 }
 
 func hasContent(existing *client.Info, listed s3client.Entry) bool {

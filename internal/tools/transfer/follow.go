@@ -69,6 +69,9 @@ type follower struct {
 	claim atomic.Pointer[clustermap.Follower]
 	// destination is the Origin that the destination is for other followers.
 	destination clustermap.Origin
+	// sourceFailover is nil unless the source has failed over.
+	sourceFailover atomic.Pointer[clustermap.Failover]
+	exactCopies    exactCopySet
 	// progress may be ahead of what is stored. See saveRecord.
 	progress clustermap.FollowerProgress
 	// roundCursor is the one after the changes of the last round that has begun.

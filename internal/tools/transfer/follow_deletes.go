@@ -105,6 +105,9 @@ func (r *round) visitAbsentKeys(ctx context.Context, ranges []tile.SlideRange, l
 	var mutex sync.Mutex
 	return visitRanges(ctx, r.importer.listDestinationRanges, slices.Clone(ranges), func(ctx context.Context, ranges []tile.SlideRange, page protocol.SlideRangePage) error {
 		keys, err := r.importer.findAbsentKeys(ctx, ranges, page, listed)
+		if err == nil {
+			err = r.checkBackupExpiries(keys, page.Tiles)
+		}
 		if err != nil {
 			return err
 		}

@@ -29,14 +29,15 @@ func (f *follower) readOrigins(ctx context.Context, cursor string) ([]clustermap
 	} else if source.Overlaps(f.destination) {
 		return nil, permanentError{fmt.Errorf("the source and the destination overlap: both are in the bucket %q of one cluster", f.Destination.Bucket)}
 	}
-	origins, err := f.Source.ListOrigins(ctx, f.SourceLocation.Prefix)
+	list, err := f.Source.ListOrigins(ctx, f.SourceLocation.Prefix)
 	if err != nil {
 		return nil, fmt.Errorf("ask the source what it follows: %w", err)
-	} else if slices.ContainsFunc(origins, f.destination.Overlaps) {
+	} else if slices.ContainsFunc(list.Origins, f.destination.Overlaps) {
 		return nil, permanentError{errors.New("the source is a backup of the destination, so followers would copy in a cycle; " +
 			"to reverse the direction, run `stripeseal backup failover` at the source first")}
 	}
-	return append(origins, source), nil
+	f.sourceFailover.Store(list.Failover)
+	return append(list.Origins, source), nil
 }
 
 // updateOrigins reads the origins again after it has saved a change of them. Of two followers that close a cycle at the

@@ -63,9 +63,13 @@ func (f *follower) newRound(ctx context.Context, plan roundPlan) (*round, error)
 	}
 	r.importer = newBucketImporter(ctx, f.store, job, progress.Observer{OnProgress: func(progress.Summary) {}, OnFailure: r.addFailure})
 	r.importer.guard, r.importer.maxLaterSize = f, f.store.GetMaxTileSize()
-	r.importer.markers.acceptsNewer = true
+	r.importer.markers.acceptsNewer, r.importer.isListing = true, plan.isListing || plan.scan != nil
 	r.importer.onUnsettled = r.addUnsettled
-	return r, r.importer.loadPolicy(ctx)
+	err := r.importer.loadPolicy(ctx)
+	if failover := f.sourceFailover.Load(); failover != nil && failover.Source.Overlaps(f.destination) {
+		r.importer.policy.sourceFailedOverAt = failover.At
+	}
+	return r, err
 }
 
 func (r *round) addUnsettled(key string) {

@@ -25,6 +25,8 @@ type FollowerRequest struct {
 // OriginList is the response to GET /BUCKET?origins.
 type OriginList struct {
 	Origins []clustermap.Origin `json:"origins"`
+	// Failover is nil unless the bucket has failed over.
+	Failover *clustermap.Failover `json:"failover,omitempty"`
 }
 
 // Standby is what a failover puts in force. Credentials is keyed by access key.

@@ -10,7 +10,7 @@ from stripeseal._changes import Change, list_slides
 from stripeseal._errors import IncompleteSlideError, RequestError
 from stripeseal._listing import list_pages
 from stripeseal._read import read_tiles
-from stripeseal._slides import DEEP_ZOOM_EXTENSION, DEEP_ZOOM_SUFFIX, MARKER, get_slide, is_zarr, iterate_directories
+from stripeseal._slides import DEEP_ZOOM_EXTENSION, DEEP_ZOOM_SUFFIX, MARKER, get_slide, iterate_directories
 from stripeseal._transport import Transport
 
 # A descriptor and its marker are dated by different nodes, whose cluster times differ by less than this.
@@ -72,9 +72,8 @@ class CompletionCheck:
             raise IncompleteSlideError(
                 f"slide {slide!r} is not complete: {_get_descriptor_key(slide)!r} was put after {slide + MARKER!r}"
             )
-        # No metadata of a store names its labels/.
-        is_unnamed = slide.endswith("/labels/") and any(map(is_zarr, iterate_directories(slide)))
-        if (is_zarr(slide) or is_unnamed) and slide.startswith(self._prefix):
+        # Only its metadata tells a Zarr store, whose name need not end in .zarr.
+        if not slide.endswith(DEEP_ZOOM_SUFFIX) and slide.startswith(self._prefix):
             self._require_levels(slide)
         self._required_slides.add(slide)
 
