@@ -183,6 +183,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An empty `--prefix` or `--bucket` gave a credential no limit](bugs/access/empty-scope-grants-everything.md)
 - [Three flags refused `30d`, `010` was 8, and a replacement lacked the balancer's name](bugs/access/flag-values-and-shared-names.md)
 - [A flood of connections closed those of other callers (row 52)](bugs/access/flood-closes-other-connections.md)
+- [An admin credential could destroy locked tiles by removing nodes](bugs/access/forced-removal-destroys-locked-tiles.md)
 - [Clocks that were set back reopened Zarr's grace time under a lock](bugs/access/grace-time-reopens.md)
 - [Handlers could be added without an audit record, a quota check or a memory limit](bugs/access/handlers-without-audit-or-limit.md)
 - [Any credential read directory names from the shard boundaries](bugs/access/map-shows-foreign-names.md)

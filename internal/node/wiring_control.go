@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/status"
 )
@@ -48,6 +49,10 @@ func (n *Node) buildAgentConfig(sources *chunkSources) control.AgentConfig {
 		FindDiskOwner: sources.scanner.FindOwner,
 		CheckReassignedID: func(seed, successor string) error {
 			return config.checkReassignedID(sources.scanner, seed, successor)
+		},
+		CheckRemoval: func(seed string, id clustermap.NodeID) (uint64, error) {
+			current := status.Collect(context.Background(), config.Scheduler, config.Transport, []string{seed})
+			return current.MapVersion, current.CheckRemoval(id)
 		},
 		CheckReplaceable: func(seed string) error {
 			return status.CheckReplaceable(context.Background(), config.Scheduler, config.Transport, seed)

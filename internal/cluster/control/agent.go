@@ -43,6 +43,8 @@ type AgentConfig struct {
 	// CheckReplaceable returns nil if all data of the seed's cluster is readable without the nodes that do not answer,
 	// ErrNodeNeeded if it is not and other machines have all their addresses, and otherwise another error.
 	CheckReplaceable func(seed string) error
+	// CheckRemoval returns an error if the node with id of the seed's cluster may hold data, and otherwise the map version of that check.
+	CheckRemoval func(seed string, id clustermap.NodeID) (version uint64, _ error)
 	// CheckReassignedID returns nil if the node has set its state aside, and the seed's cluster has full redundancy without it.
 	// successor is the address of the node that has taken its ID.
 	CheckReassignedID func(seed, successor string) error

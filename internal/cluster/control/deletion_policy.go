@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -85,15 +87,40 @@ func checkAuditLock(current *state, next clustermap.Settings) error {
 
 // checkAgingAllowed returns an error if a lock forbids adding unverified time to all ages.
 func checkAgingAllowed(current *state) error {
-	const remedy = "so no time can be added to any age; confirm it without --count-as-age"
+	if locked := describeLock(current); locked != "" {
+		return protocol.NewLockError("%s is locked, so no time can be added to any age; confirm it without --count-as-age", locked)
+	}
+	return nil
+}
+
+// describeLock names the audit log or a bucket that is locked, or returns "".
+func describeLock(current *state) string {
 	if current.Settings.IsAuditLocked {
-		return protocol.NewLockError("the audit log is locked, %s", remedy)
+		return "the audit log"
 	}
 	for _, name := range slices.Sorted(maps.Keys(current.Buckets)) {
 		if current.Buckets[name].Policy.IsLocked {
-			return protocol.NewLockError("the bucket %q is locked, %s", name, remedy)
+			return fmt.Sprintf("the bucket %q", name)
 		}
 	}
+	return ""
+}
+
+// checkLockedRemoval precedes a request with an access key. Under a lock, that may remove only a node without data, since
+// a removed node never returns. It binds request to the map version of its check.
+func (a *Agent) checkLockedRemoval(request *AdminRequest) error {
+	if request.Action != RemoveNode {
+		return nil
+	}
+	locked := describeLock(a.state.Load())
+	if locked == "" {
+		return nil
+	}
+	version, err := a.config.CheckRemoval(a.config.Location.Address, request.Node)
+	if err != nil {
+		return protocol.NewLockError("%s is locked, so a forced removal needs the node secret, from --config or --authority: %v", locked, err)
+	}
+	request.CheckedVersion = min(version, cmp.Or(request.CheckedVersion, version))
 	return nil
 }
 

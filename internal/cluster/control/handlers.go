@@ -158,6 +158,11 @@ func (a *Agent) handleAdminRequest(accessKey string, request AdminRequest) (Admi
 	if err := a.AuthorizeAdmin(accessKey, ""); err != nil {
 		return AdminResponse{}, err
 	}
+	if accessKey != "" {
+		if err := a.checkLockedRemoval(&request); err != nil {
+			return AdminResponse{}, err
+		}
+	}
 	switch result, failure := a.callLeader(leaderRequest{Admin: &request, HasNodeSecret: accessKey == ""}, changeTimeout); {
 	case failure != nil && failure.Status == protocol.StatusInterrupted:
 		return AdminResponse{}, fmt.Errorf("the outcome is unknown: %w", failure)
