@@ -244,6 +244,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A follower copies again every tile of a plain import](bugs/backup/follower-rewrites-imported-tiles.md)
 - [A follower without a cursor deletes what a replaced source lacks](bugs/backup/follower-without-cursor-mirrors-any-source.md)
 - [Followers in both directions delete new tiles at both sites](bugs/backup/followers-in-a-cycle.md)
+- [A longer grace time of the main site stopped the backup](bugs/backup/grace-time-is-copied-once.md)
 - [An outage during Zarr's grace time stops the backup for the whole retention](bugs/backup/late-zarr-metadata-stops-backup.md)
 - [A mass delete empties the backup without a suspension](bugs/backup/mass-delete-guard-estimates.md)
 - [Puts in the root suspend a follower that copies numbered directories under a prefix](bugs/backup/numbered-directories-under-a-prefix.md)
