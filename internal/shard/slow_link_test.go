@@ -74,3 +74,37 @@ func TestPutBatchOverManyShardsFinishesOnASlowLink(t *testing.T) {
 		m.verify()
 	})
 }
+
+// meteredLink counts the bytes of a client's requests.
+type meteredLink struct {
+	rpc.Transport
+	sentSize *int
+}
+
+func (l meteredLink) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	*l.sentSize += wire.SumLengths(body)
+	return l.Transport.Call(ctx, address, method, timeout, body...)
+}
+
+// The first new slide of a shard's term rejects each fence that is older than its leader's first call to the catalog.
+func TestFirstUploadOfATermIsSentOnce(t *testing.T) {
+	runModel(t, simcluster.Options{ShardCount: 4}, func(m *model) {
+		var sentSize, contentSize int
+		link := meteredLink{slowLink{m.Admin, m.Main, sched.NewSemaphore(m.Main, 1), 5_000_000}, &sentSize}
+		uploader, err := client.DialTransport(background, m.Main, link, client.Config{Addresses: m.GetAddresses()})
+		m.Require(err)
+		for index := range 3 {
+			tiles := m.newSlide(fmt.Sprint("slide-", index), 1000)
+			for _, added := range tiles {
+				contentSize += len(added.Data)
+			}
+			// This gives the client a fresh fence.
+			_, _ = uploader.Head(background, simcluster.Bucket, tiles[0].Key)
+			m.recordPuts(tiles, uploader.Upload(background, simcluster.Bucket, tiles))
+		}
+		if t.Logf("%d bytes were sent for %d", sentSize, contentSize); sentSize > contentSize*11/10 {
+			t.Errorf("the requests exceed the contents by over 10%%")
+		}
+		m.verify()
+	})
+}

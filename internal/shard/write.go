@@ -59,6 +59,9 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 		if request.Purpose == protocol.PurposeBarrier {
 			w.term.Sequencer.WaitForWrites(func(*sequencer.WritePrecondition) bool { return true })
 		}
+		if request.PrecedesUpload {
+			w.catalog.RefreshCursor(request.Bucket)
+		}
 		return &protocol.WriteResponse{ModifiedAt: int64(w.term.Now())}, nil
 	}
 	write := w.orderer.NewWrite(request, sender.keys)

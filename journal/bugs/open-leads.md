@@ -277,7 +277,7 @@ Nobody attacked what came later: checkpoints without the catalog (a stored form 
 - During [a stall of CI's disk](flaky-tests/clusters-share-one-disk.md), neither of a backup's two partitions advanced for almost three minutes, and neither had an error. Six repeats without the stall passed. Their waits [cannot deadlock, but could last that long](backup/partitions-wait-without-copying.md).
 - A leader of version 3 still refuses a write with an old signature at once, so `test/upgrade` can fail on a starved machine.
 - A gateway's timeout does not cancel the leader's chunk reads. A silent leader's connection is reset after 700 ms, and its payloads are sent again.
-- 13% of an ingest's requests are sent twice, after a stale fence. At the start of 600 nodes, 2,780 snapshots were installed.
+- At the start of 600 nodes, 2,780 snapshots were installed.
 - All heartbeats reach one node, and each `status` commits all counters.
 - Not tried: growth past 48 nodes with faults while the control group moves, and wrong clocks with paced rounds.
 
@@ -297,7 +297,6 @@ Nobody attacked the fixes of the last finds: the failback's revocations, the att
 
 **Seen, and not fixed:**
 
-- A Go upload over 40 Mbit/s sent 1.9 times its payload, as on 35b706de.
 - `TestStallsDoNotMultiplyAttempts` exceeds its limits with seeds 7 and 15. `TestRandomRecoveries` required a tile although it had made the checkpoints fail; [its model was wrong](recovery/model-requires-a-failed-checkpoint.md).
 - On 50 machines, [one run of three](../measurements/fleet-level-4.md) had a stall of 31 s.
 

@@ -10,6 +10,7 @@ A fixer, a model, ran each case on c9ba4a74 as separate processes. Paths are und
 | The retry of boto3's CRT client | [Fixed](write-ordering/crt-retry-counts-as-a-new-call.md) | `checkCRTRetry` |
 | A one-sided reset behind HAProxy | [Fixed](write-ordering/load-balancer-holds-a-response.md) | `checkHeldResponse` |
 | K20: an old copy on a file system without birth times | [Fixed](devices/old-ssd-undetected.md#copies-by-file) | `TestOldFileCopyWithTheSameInodesWaitsForAPeerThatHeardFromIt` |
+| A first upload is sent twice | [Fixed](transfer/first-upload-is-sent-twice.md) | `TestFirstUploadOfATermIsSentOnce` |
 | An abandoned put restores a tile whose delete is summarized | [Fixed](write-ordering/ordered-change-hides-summary.md) | `summarized_delete_undone` passes. |
 | Two completions of one upload succeed | [Fixed](large-objects/second-completion.md) | `second_completion_loses_retained_object` passes. |
 | The retry of a stored object gets 403 or 404 | [Fixed](large-objects/retry-denied-before-its-commit.md) | `retry_of_stored_object_denied` passes. |

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -87,4 +88,29 @@ func (r *Router) newProgressCheck(timeoutCount *int) func() bool {
 	}
 	initialCount := getCount()
 	return func() bool { return getCount() == initialCount }
+}
+
+// isFirstUpload reports whether the write is a client's first large one to the leader of term, which may be 0.
+func (w *writeState) isFirstUpload(term uint64) bool {
+	if w.router.link == nil || w.write.Size < largeWriteSize || w.isAmbiguous {
+		return false
+	}
+	w.router.mutex.Lock()
+	defer w.router.mutex.Unlock()
+	return term == 0 || w.shard.uploadTerm != term
+}
+
+// fetchFenceForWrite is fetchFence. With isFirstUpload it asks for a fence that a new slide does not make stale,
+// because the write would otherwise cross the link twice.
+func (w *writeState) fetchFenceForWrite(node *clustermap.Node, isFirstUpload bool) (leaderClock, error) {
+	if !isFirstUpload {
+		return w.fetchFence(node, nil)
+	}
+	trailer := w.router.newTrailer(protocol.PurposeApply)
+	trailer.PrecedesUpload = true
+	clock, err := w.fetchFence(node, [][]byte{trailer.Append(nil)})
+	w.router.mutex.Lock()
+	defer w.router.mutex.Unlock()
+	w.shard.uploadTerm = max(w.shard.uploadTerm, clock.term)
+	return clock, err
 }

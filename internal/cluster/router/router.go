@@ -99,6 +99,8 @@ type leaderCache struct {
 	answerValidUntil time.Duration
 	fences           fenceCache
 	clock            leaderClock
+	// uploadTerm is the last term whose leader has answered a request with protocol.WriteTrailer.PrecedesUpload.
+	uploadTerm uint64
 	// relay is the follower that has last reached leader for this router, or 0.
 	relay        clustermap.NodeID
 	outageUntil  time.Duration

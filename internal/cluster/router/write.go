@@ -176,8 +176,8 @@ func (w *writeState) run() (*wire.Reader, error) {
 		latest, now := fences.getLatest(), w.router.scheduler.Now()
 		needsFence := !w.isAmbiguous && (latest.Fence == (protocol.Fence{}) || (now-latest.requestedAt > maxFenceAge && !hasJustFetched))
 		isFresh := isLeader && now-latest.receivedAt < maxLargeWriteFenceAge
-		if needsFence || (w.write.Size >= largeWriteSize && !isFresh && !hasJustFetched) {
-			clock, err := w.fetchFence(node, nil)
+		if isFirst := w.isFirstUpload(latest.Term); needsFence || (w.write.Size >= largeWriteSize && (!isFresh || isFirst) && !hasJustFetched) {
+			clock, err := w.fetchFenceForWrite(node, isFirst)
 			if err != nil {
 				return nil, err
 			}

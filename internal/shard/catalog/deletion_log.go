@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
@@ -13,8 +15,12 @@ import (
 	"stripeseal/internal/transport/protocol"
 )
 
-// maxDeletionLogCount bounds a DeletionLog.
-const maxDeletionLogCount = 4096
+const (
+	// maxDeletionLogCount bounds a DeletionLog.
+	maxDeletionLogCount = 4096
+	// cursorWaitTime bounds the delay of an upload by an outage of the catalog, which it may not need.
+	cursorWaitTime = 250 * time.Millisecond
+)
 
 // DeletionLog is the latest prefixes whose deletes have read the catalog from this leader.
 type DeletionLog struct {
@@ -87,6 +93,17 @@ func (r *Registry) commitCatalogChange(holder clustermap.ShardID, change *state.
 		r.term.Sequencer.RaiseFloor(tile.NewPositionKey(bucket, prefix, prefix), cursor.sequence)
 	}
 	return nil
+}
+
+// RefreshCursor reads the position of the first catalog shard of bucket, so that its new localities accept the fences
+// from now on. It waits for at most cursorWaitTime. After a failure, the first put needs one more attempt.
+func (r *Registry) RefreshCursor(bucket string) {
+	holder, isDone := r.term.Maps.GetMap().FindShard(tile.NewCatalogKey(bucket, "")), r.term.Scheduler.NewSignal()
+	r.term.Scheduler.Go(func() {
+		defer isDone.Notify()
+		_ = r.commitCatalogChange(holder.ID, &state.CatalogOperation{})
+	})
+	isDone.Wait(context.Background(), cursorWaitTime)
 }
 
 // advanceCursor returns a cursor at position. Concurrent registrations share the first one, because

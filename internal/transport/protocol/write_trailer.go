@@ -52,6 +52,8 @@ type WriteTrailer struct {
 	ModificationLimit int64
 	// MayWait lets the leader delay the write until the next aligned round. It is sent only with HasLevel3.
 	MayWait bool
+	// PrecedesUpload asks, without any mutation, for a fence that the put of a new slide can use. Version 3.0 ignores it.
+	PrecedesUpload bool
 }
 
 // Call identifies the call on whose behalf a gateway writes.
@@ -104,11 +106,11 @@ func (s *Signature) IsOld() bool { return s.Age > MaxFreshSignatureAge }
 func (t *WriteTrailer) MayBeAbandoned() bool { return t.Timing.IsLate || t.Signature.IsOld() }
 
 // listFlags returns the fields that are encoded as bits, from the lowest.
-func (t *WriteTrailer) listFlags(hasInvocationID, hasDigest *bool) [13]*bool {
+func (t *WriteTrailer) listFlags(hasInvocationID, hasDigest *bool) [14]*bool {
 	return [...]*bool{
 		hasInvocationID, &t.Call.IsRetry, &t.Call.HasTicket, &t.Timing.IsLate, &t.Timing.PrecedesTerm,
 		&t.Signature.MayHaveWaited, &t.Signature.IsUnique, &t.Call.NeedsLogEntry, &t.MayWait, hasDigest, &t.Call.ReadsSource,
-		&t.Call.Digest.HasUnknownClient, &t.Call.Digest.IsFromCommand,
+		&t.Call.Digest.HasUnknownClient, &t.Call.Digest.IsFromCommand, &t.PrecedesUpload,
 	}
 }
 
