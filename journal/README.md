@@ -800,6 +800,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Export and import on two machines change Content-Type (D19)](bugs/transfer/export-changes-content-type.md)
 - [A finished export is empty files after a power failure (D11)](bugs/transfer/export-is-not-synced.md)
 - [Two exports left two files for one key](bugs/transfer/export-leaves-two-files-for-a-key.md)
+- [A client's first upload to a shard crossed its link twice](bugs/transfer/first-upload-is-sent-twice.md)
 - [An import takes a live object for a deleted one (D16)](bugs/transfer/import-counts-live-object-as-deleted.md)
 - [`import` counted a held tile as imported on every run](bugs/transfer/import-counts-unchanged-tile.md)
 - [`import` changed the ETag of an object whose last part is empty](bugs/transfer/import-empty-last-part.md)

@@ -14,7 +14,7 @@ A fixer, a model, ran each case on c9ba4a74 as separate processes. Paths are und
 | An abandoned put restores a tile whose delete is summarized | [Fixed](write-ordering/ordered-change-hides-summary.md) | `summarized_delete_undone` passes. |
 | Two completions of one upload succeed | [Fixed](large-objects/second-completion.md) | `second_completion_loses_retained_object` passes. |
 | The retry of a stored object gets 403 or 404 | [Fixed](large-objects/retry-denied-before-its-commit.md) | `retry_of_stored_object_denied` passes. |
-| One creation opens two uploads | [Fixed](large-objects/creation-opens-two-uploads.md) for clients with IDs. Without one, the second upload expires; not tried. | `retried_creation_opens_two_uploads` passes. |
+| One creation opens two uploads | [Fixed](large-objects/creation-opens-two-uploads.md) for clients with IDs. Without one, fixed if the caller has left before the response, with a proof for the rest. | `retried_creation_opens_two_uploads` passes. |
 | Replicas count different usage | [Fixed](index/usage-depends-on-grouping.md) | `lagging_replica_miscounts_bucket_usage` passed at a later commit. At c9ba4a74, on a saturated machine, it counted right for ten rounds, and then the health took over 30 s to return. |
 | `Upload` with `IfAbsent` fails for indexed keys | [Fixed](write-ordering/upload-if-absent-of-indexed-tile.md) | `upload_if_absent_fails_on_indexed_tiles` passes. |
 | O1: a hole in a new journal file | [Fixed](devices/hole-in-a-new-journal-file.md) | It has no case. Its test was not rerun here. |

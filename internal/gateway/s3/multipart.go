@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"encoding/xml"
 	"errors"
 	"hash"
@@ -21,6 +22,8 @@ const (
 )
 
 // createUpload serves CreateMultipartUpload.
+var errCreationAbandoned = newError(http.StatusInternalServerError, "InternalError", "the caller closed its connection while the upload was opened")
+
 func (r *request) createUpload() error {
 	attributes, err := r.parseAttributes()
 	if err != nil {
@@ -34,6 +37,11 @@ func (r *request) createUpload() error {
 	uploadID, err := r.server.store.CreateUpload(r.connection.ctx, r.bucket, r.key, attributes)
 	if err != nil {
 		return err
+	}
+	// Without an invocation ID, the retry of a caller that has left opens an upload of its own.
+	if !r.connection.arrival.invocationID.IsSet() && r.connection.socket.getState() == socketClosed {
+		_ = r.server.store.AbortUpload(context.Background(), r.bucket, r.key, uploadID) // The upload otherwise expires.
+		return errCreationAbandoned
 	}
 	r.setHeader("x-amz-checksum-algorithm", checksum.getName())
 	r.setHeader("x-amz-checksum-type", checksum.kind)

@@ -8,6 +8,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -72,6 +73,21 @@ func TestAttemptsOfACreationOpenOneUpload(t *testing.T) {
 		if err != nil || len(page.Uploads) > 0 || ids[1] != ids[0] || ids[2] != ids[0] {
 			r.Fatalf("the attempts returned %v, and left %v open with error %v, expected one ID and no open upload", ids, page.Uploads, err)
 		}
+	})
+}
+
+// The input equals that of two calls; see journal/bugs/large-objects/creation-opens-two-uploads.md.
+func TestKnownBugRetriedCreationWithoutAnIDOpensTwoUploads(t *testing.T) {
+	knownbug.ExpectFailure(t, "one call has opened 2 uploads", func(t *testing.T) {
+		runHistoryTrial(t, clustermap.Settings{}, func(r *trial, gateway *client.Client) {
+			for range 2 {
+				r.Require(getError(gateway.CreateUpload(r.newUnmarkedAttempt(), simcluster.Bucket, "slide/0", client.Attributes{})))
+			}
+			page, err := gateway.ListUploads(background, simcluster.Bucket, client.ListUploadsOptions{})
+			if r.Require(err); len(page.Uploads) != 1 {
+				r.Fatalf("one call has opened %d uploads", len(page.Uploads))
+			}
+		})
 	})
 }
 
