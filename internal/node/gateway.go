@@ -19,12 +19,12 @@ import (
 
 // startGateway serves s3_address before the node has started, so that probes get an answer. The
 // returned function gives the started node to the gateway and to p.service.
-func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err error) {
+func (p *process) startGateway(tlsConfigs TLSConfigs, endpoint *rpc.Endpoint) (attach func(*Node), err error) {
 	hasWrongClock := func() bool { return p.node.Load().Clock.GetMajorityError().Abs() > sigv4.MaxClockSkew }
 	p.gateway = s3.NewServer(s3.Config{
 		Logger: p.logger, TLS: tlsConfigs.S3, Domains: p.config.S3Domains, ExtraHandler: p.service, GetTime: p.getTime, Audit: p.audit,
 		HasCurrentCredentials: func() bool { return p.node.Load().Agent.HasCurrentCredentials() },
-		IsCongested:           func() bool { return p.node.Load().Prober.IsCongested() },
+		IsCongested:           func() bool { return endpoint.HasReadBacklog() || p.node.Load().Prober.IsCongested() },
 		HasWrongClock:         hasWrongClock,
 		GetNodeID:             func() clustermap.NodeID { return p.node.Load().Identity.NodeID },
 		OnWriteArrival:        func() { p.node.Load().Clock.RequestSamples() },

@@ -231,7 +231,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	if p.config.IsVolatile || p.config.IsThrottled {
 		startFaultSignals(&config)
 	}
-	attachGateway, err := p.startGateway(tlsConfigs)
+	attachGateway, err := p.startGateway(tlsConfigs, endpoint)
 	if err != nil {
 		return err
 	}

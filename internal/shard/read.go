@@ -141,14 +141,24 @@ func (c *readCall) runSteps() {
 	if errors.Is(err, errMustBlock) {
 		c.nextStep--
 		c.mayBlock = true
-		c.responder.Go(func() {
-			latency.ReadAdmission.Record(c.getAge())
-			c.runSteps()
-		})
+		c.responder.Go(c.continueInTask)
 		return
 	}
 	if c.finishPart(err) {
 		c.responder.Flush()
+	}
+}
+
+// continueInTask does no work for a read that has failed meanwhile, or that has waited for so long that its sender may time out first.
+func (c *readCall) continueInTask() {
+	age := c.getAge()
+	latency.ReadAdmission.Record(age)
+	switch {
+	case c.isFailed.Load():
+	case age <= maxReadQueueTime:
+		c.runSteps()
+	case !c.isFailed.Swap(true):
+		c.sendFailure(errReadQueue)
 	}
 }
 
@@ -249,14 +259,16 @@ func (c *readCall) queueResponse() {
 
 // fail answers with the first error. It never blocks, and the steps may still be running.
 func (c *readCall) fail(err error) {
-	if c.isFailed.Swap(true) {
-		return
+	if !c.isFailed.Swap(true) {
+		c.responder.Go(func() { c.sendFailure(err) })
 	}
-	c.responder.Go(func() {
-		c.leader.service.recordRead(c.sender, &c.request, nil, err)
-		c.responder.QueueResponse(encodeResponse(c.leader.describeOutcome(err), nil))
-		c.responder.Flush()
-	})
+}
+
+// sendFailure is for the caller that has set isFailed. It may block.
+func (c *readCall) sendFailure(err error) {
+	c.leader.service.recordRead(c.sender, &c.request, nil, err)
+	c.responder.QueueResponse(encodeResponse(c.leader.describeOutcome(err), nil))
+	c.responder.Flush()
 }
 
 // waitingReads is the calls that wait for the SSD or for other nodes. A leader that is cut off would hold them for

@@ -24,13 +24,18 @@ const (
 	maxLookupCount = 4
 	// readAdmissionTimeout is how long a read waits for memory before it is refused.
 	readAdmissionTimeout = time.Second
+	// maxReadQueueTime is how long a read waits for a processor before it is refused. One retry then ends within router.DefaultTimeout.
+	maxReadQueueTime = 2 * time.Second
 	// unmeteredReadBytes is the size of a read that the limit on running handlers bounds well enough.
 	unmeteredReadBytes = 64 << 10
 	// stagedReadConcurrency limits the journal reads of one request.
 	stagedReadConcurrency = 8
 )
 
-var errReadMemory = protocol.NewError(protocol.StatusOverloaded, "too many bytes are being read")
+var (
+	errReadMemory = protocol.NewError(protocol.StatusOverloaded, "too many bytes are being read")
+	errReadQueue  = protocol.NewError(protocol.StatusOverloaded, "too many reads are waiting for a processor")
+)
 
 // readProgress has one element for each key in each of its slices.
 type readProgress struct {

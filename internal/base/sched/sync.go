@@ -46,9 +46,15 @@ func RunLimited(scheduler Scheduler, count, limit int, task func(index int)) {
 
 // Event is a one-time broadcast. The zero value is not set.
 type Event struct {
-	mutex   sync.Mutex
-	isSet   atomic.Bool
-	waiters []Signal
+	mutex sync.Mutex
+	isSet atomic.Bool
+	// first and last delimit a list in the order of arrival. Thousands of waiters may time out, so each leaves in constant time.
+	first, last *eventWaiter
+}
+
+type eventWaiter struct {
+	signal         Signal
+	previous, next *eventWaiter
 }
 
 // Set releases all current and future waiters. It never blocks.
@@ -56,10 +62,10 @@ func (e *Event) Set() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isSet.Store(true)
-	for _, waiter := range e.waiters {
-		waiter.Notify()
+	for waiter := e.first; waiter != nil; waiter = waiter.next {
+		waiter.signal.Notify()
 	}
-	e.waiters = nil
+	e.first, e.last = nil, nil
 }
 
 // IsSet reports whether Set was called.
@@ -70,21 +76,37 @@ func (e *Event) Wait(ctx context.Context, scheduler Scheduler, timeout time.Dura
 	if e.IsSet() {
 		return true
 	}
-	signal := scheduler.NewSignal()
+	waiter := &eventWaiter{signal: scheduler.NewSignal()}
 	e.mutex.Lock()
 	if e.IsSet() {
 		e.mutex.Unlock()
 		return true
 	}
-	e.waiters = append(e.waiters, signal)
+	*e.getLinkAfter(e.last), waiter.previous = waiter, e.last
+	e.last = waiter
 	e.mutex.Unlock()
-	if signal.Wait(ctx, timeout) {
+	if waiter.signal.Wait(ctx, timeout) {
 		return true
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.waiters = slices.DeleteFunc(e.waiters, func(waiter Signal) bool { return waiter == signal })
-	return e.IsSet()
+	if e.IsSet() {
+		return true
+	}
+	if *e.getLinkAfter(waiter.previous) = waiter.next; waiter.next == nil {
+		e.last = waiter.previous
+	} else {
+		waiter.next.previous = waiter.previous
+	}
+	return false
+}
+
+// getLinkAfter returns the pointer to the successor of waiter, or to the first waiter if that is nil.
+func (e *Event) getLinkAfter(waiter *eventWaiter) **eventWaiter {
+	if waiter == nil {
+		return &e.first
+	}
+	return &waiter.next
 }
 
 // Semaphore is a weighted semaphore that serves waiters in arrival order.

@@ -86,3 +86,29 @@ func TestSemaphoreServesInOrderAndSkipsTimedOutWaiters(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestEventReleasesTheWaitersThatRemainAfterTimeouts(t *testing.T) {
+	const waiterCount = 4
+	for timeoutMask := range 1 << waiterCount {
+		err := sim.NewWorld(1).Run(time.Hour, func(process *sim.Process) {
+			var event sched.Event
+			process.Go(func() {
+				sched.Sleep(process, time.Minute)
+				event.Set()
+			})
+			// The last waiter arrives after the timeouts.
+			sched.RunParallel(process, waiterCount+1, func(index int) {
+				timeout, isExpected := sched.Forever, timeoutMask>>index&1 == 0
+				if sched.Sleep(process, time.Duration(index*index)*time.Second); !isExpected {
+					timeout = time.Duration(15-index*index-index) * time.Second
+				}
+				if isSet := event.Wait(context.Background(), process, timeout); isSet != isExpected {
+					t.Errorf("with timeoutMask %b, Wait of waiter %d returns %v", timeoutMask, index, isSet)
+				}
+			})
+		})
+		if err != nil {
+			t.Errorf("with timeoutMask %b: %v", timeoutMask, err)
+		}
+	}
+}

@@ -56,6 +56,8 @@ type request struct {
 	isQuery bool
 	// lastFailure is the cause that a timeout reports.
 	lastFailure protocol.Header
+	// refusalTime is 0, or how long the last attempt of a read has waited at an overloaded leader. A retry needs as long.
+	refusalTime time.Duration
 	// lastRefusal is the message of the last response with StatusUnavailable, which refusingNode has sent.
 	lastRefusal  string
 	refusingNode clustermap.NodeID
@@ -137,7 +139,7 @@ func (r *request) waitForNode() (*clustermap.Node, error) {
 // outage of its shard.
 func (r *request) checkTimeout() error {
 	clusterMap, now := r.router.maps.GetMap(), r.router.scheduler.Now()
-	elapsed := now - r.startedAt
+	elapsed := now - r.startedAt + r.refusalTime
 	if elapsed < min(r.timeout, outageTimeout) {
 		return nil
 	}
@@ -253,7 +255,7 @@ func (r *request) finishAttempt(node *clustermap.Node, sentAt, timeout time.Dura
 	} else {
 		r.isLate = errors.Is(err, rpc.ErrTimeout) && timeout > rpc.SilenceTimeout
 	}
-	r.lastTransferTime = 0
+	r.lastTransferTime, r.refusalTime = 0, 0
 	if err != nil {
 		if lost, isLost := errors.AsType[*rpc.TransferError](err); isLost {
 			r.excludeTransferTime(lost.Duration)
@@ -274,6 +276,9 @@ func (r *request) finishAttempt(node *clustermap.Node, sentAt, timeout time.Dura
 	}
 	if isRetryable(header.Status) {
 		r.lastFailure = header
+		if r.isRead && header.Status == protocol.StatusOverloaded {
+			r.refusalTime = r.router.scheduler.Now() - sentAt
+		}
 		if header.Status == protocol.StatusUnavailable {
 			r.lastRefusal, r.refusingNode = header.Message, node.ID
 		} else if header.Status == protocol.StatusNotLeader && header.Leader != 0 && header.Leader == r.refusingNode {

@@ -17,6 +17,8 @@ const (
 	trafficClassCount = 4
 
 	maxHandlerCount = 16384
+	// Reads can queue for seconds, so the last handlers of their class are for other methods.
+	maxReadHandlerCount = maxHandlerCount * 3 / 4
 	// maxHandlerBytes limits the request bodies.
 	maxHandlerBytes = 512 << 20
 	maxIdleWorkers  = 1024
@@ -124,7 +126,7 @@ func (d *dispatcher) admitRequest(method Method, size int) (admission, frameKind
 		return admission{}, frameNoHandler
 	}
 	count, bytes := admitted.class.handlerCount.Add(1), admitted.class.handlerBytes.Add(admitted.size)
-	isAdmitted := count <= maxHandlerCount && bytes <= maxHandlerBytes
+	isAdmitted := count <= maxHandlerCount && bytes <= maxHandlerBytes && (method != MethodRead || count <= maxReadHandlerCount)
 	if isAdmitted {
 		admitted.workSize, isAdmitted = d.workMemory.Reserve(method, size)
 	}
@@ -156,7 +158,13 @@ func (d *dispatcher) startJob(admitted admission, request Request, callID uint32
 }
 
 // Go implements Responder.
-func (j *job) Go(task func()) { j.workers.startTask(task) }
+func (j *job) Go(task func()) {
+	if j.method == MethodRead {
+		j.workers.reads.startTask(j.workers, task)
+	} else {
+		j.workers.startTask(task)
+	}
+}
 
 // QueueResponse implements Responder.
 func (j *job) QueueResponse(body [][]byte) { j.queueResult(body, nil) }
@@ -182,6 +190,8 @@ type workerPool struct {
 	mutex    sync.Mutex
 	idle     []chan func()
 	isClosed bool
+	// reads paces the tasks of MethodRead, whose number no window of their senders limits.
+	reads taskPacer
 }
 
 func (p *workerPool) startTask(next func()) {
