@@ -127,7 +127,7 @@ type Client interface {
 	// BindNode returns a Client whose requests, other than reads, fail unless node answers them. Another node may
 	// be listening at its address.
 	BindNode(node *clustermap.Node) Client
-	// NewRelayed returns a Client that can only read, through the node at relayAddress.
+	// NewRelayed returns a Client that can only read, write and find missing chunks, through the node at relayAddress.
 	NewRelayed(relayAddress string) Client
 }
 

@@ -4,19 +4,25 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/transport/rpc"
 )
 
-// ServeRelay makes a node relay the reads of Client.NewRelayed.
+var relayedMethods = []rpc.Method{
+	rpc.MethodReadChunk, rpc.MethodReadChunkBulk, rpc.MethodReadChunkVerified,
+	rpc.MethodWriteChunk, rpc.MethodWriteChunkThrough, rpc.MethodWriteChunkReserved, rpc.MethodFindMissingChunks,
+}
+
+// ServeRelay makes a node relay the calls of Client.NewRelayed.
 func ServeRelay(server rpc.Server, transport rpc.Transport) {
 	server.Handle(rpc.MethodRelayChunkRead, func(request rpc.Request) ([][]byte, error) {
 		reader := wire.NewReader(request.Body)
 		address, method := reader.Text(), rpc.Method(reader.Int(math.MaxUint16))
-		if reader.Err() != nil || method != rpc.MethodReadChunk && method != rpc.MethodReadChunkBulk && method != rpc.MethodReadChunkVerified {
-			return nil, fmt.Errorf("relayed method %d is not a chunk read", method)
+		if reader.Err() != nil || !slices.Contains(relayedMethods, method) {
+			return nil, fmt.Errorf("relayed method %d is not a read, a write or a search of chunks", method)
 		}
 		response, err := transport.Call(context.Background(), address, method, defaultTimeout, reader.Rest())
 		return [][]byte{response}, err

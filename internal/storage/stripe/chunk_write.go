@@ -237,17 +237,16 @@ func (w *stripeWrite) startWrite(race *chunkRace, write chunkWrite, spares *plac
 // sendChunk sets the result of write.
 func (w *stripeWrite) sendChunk(write *chunkWrite) {
 	s, position := w.store, write.position
-	destination := s.Chunks.BindNode(write.node)
-	send := destination.Write
+	send := chunkstore.Client.Write
 	if w.cause == device.CauseSeal && position < w.layout.DataCount {
 		// New slides are the most viewed. See journal/decisions/devices.md.
-		send = destination.WriteThrough
+		send = chunkstore.Client.WriteThrough
 	} else if w.usesReserve || w.cause == device.CauseRepair && mayRepairIntoReserve(s.getMap(), w.layout, position, write.node) {
-		send = destination.WriteReserved
+		send = chunkstore.Client.WriteReserved
 	}
 	startedAt := s.Scheduler.Now()
-	write.err = s.callNode(write.node.ID, func() (err error) {
-		write.storageEpoch, err = send(write.node.Address, w.getChunkID(position), w.chunks[position], w.layout.Chunks[position].Checksum, w.cause)
+	write.err = s.callWriteDestination(write.node, func(destination chunkstore.Client) (err error) {
+		write.storageEpoch, err = send(destination, write.node.Address, w.getChunkID(position), w.chunks[position], w.layout.Chunks[position].Checksum, w.cause)
 		if err != nil {
 			w.mayHoldChunks.Store(true)
 		}

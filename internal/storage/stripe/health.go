@@ -26,6 +26,8 @@ type nodeHealth struct {
 	reachedAt time.Duration
 	// probeLatency is the round trip of that probe.
 	probeLatency time.Duration
+	// writeRelay is 0, or the node through which chunks go until the next direct answer.
+	writeRelay clustermap.NodeID
 
 	failingUntil, slowUntil time.Duration
 	// rankedEpoch is the node's StorageEpoch at the last getWriteRank, or 0.
@@ -82,7 +84,7 @@ func (h *health) recordResult(id clustermap.NodeID, err error) {
 			node.isUnresponsive, node.failingUntil = true, now+avoidanceTime
 			return
 		}
-		node.isUnresponsive, node.respondedAt = false, now
+		node.isUnresponsive, node.respondedAt, node.writeRelay = false, now, 0
 	})
 }
 

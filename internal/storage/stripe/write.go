@@ -23,9 +23,16 @@ const (
 
 // callNode sends a request to a node, retries while its disk is busy, and records the outcome.
 func (s *store) callNode(id clustermap.NodeID, send func() error) error {
-	for attempt := 1; ; attempt++ {
+	return s.retryWhileBusy(func() error {
 		err := send()
 		s.health.recordResult(id, err)
+		return err
+	})
+}
+
+func (s *store) retryWhileBusy(send func() error) error {
+	for attempt := 1; ; attempt++ {
+		err := send()
 		if !errors.Is(err, chunkstore.ErrBusy) || attempt == busyAttemptCount {
 			return err
 		}
@@ -116,14 +123,14 @@ func (w *stripeWrite) getReserveCause() device.Cause {
 // such a check.
 func (s *store) probeFailingNodes(writes []chunkWrite, cause device.Cause, urgency Urgency) error {
 	for _, write := range writes {
-		if s.health.getWriteRank(write.node, cause) != rankFailing {
+		if s.health.getWriteRank(write.node, cause) != rankFailing && s.getWriteRelay(write.node) == nil {
 			continue
 		}
 		if urgency == Immediate && !s.health.getNode(write.node.ID).hasAnsweredSinceFailure() {
 			s.getUnresponsiveDuration(write.node)
 			return fmt.Errorf("%w: node %d has just failed", ErrTooFewNodes, write.node.ID)
 		}
-		if err := s.callNode(write.node.ID, func() error { return s.probeNode(write.node) }); err != nil {
+		if err := s.connectForWrite(write.node); err != nil {
 			return fmt.Errorf("%w: probe node %d: %w", ErrTooFewNodes, write.node.ID, err)
 		}
 	}

@@ -14,11 +14,15 @@ import (
 	"stripeseal/internal/testing/simcluster"
 )
 
-// assignRack puts each rackSize consecutive machines in a rack.
-func assignRack(config *node.Config, rackSize int) {
+func getMachineIndex(config *node.Config) int {
 	var number int
 	_, _ = fmt.Sscanf(config.Location.Address, "node-%d:", &number) // Every address has this form.
-	config.Location.Rack = fmt.Sprint("rack-", (number-1)/rackSize)
+	return number - 1
+}
+
+// assignRack puts each rackSize consecutive machines in a rack.
+func assignRack(config *node.Config, rackSize int) {
+	config.Location.Rack = fmt.Sprint("rack-", getMachineIndex(config)/rackSize)
 }
 
 // configureRacks also makes shards split early.

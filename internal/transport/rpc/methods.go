@@ -67,7 +67,7 @@ const (
 	MethodWriteChunkReserved = 74 | Bulk  // as MethodWriteChunk
 	MethodCancelChunkRead    = Method(75) // one-way: as MethodReadChunk
 	MethodGetChunkDigest     = Method(80) // shard -> epoch, digest, node
-	// MethodRelayChunkRead reads a chunk for a node that cannot reach its holder. The request is the
+	// MethodRelayChunkRead reads or writes a chunk for a node that cannot reach its holder. The request is the
 	// holder's address, the method, and that method's request. The response is the holder's.
 	MethodRelayChunkRead = 95 | Bulk
 )
