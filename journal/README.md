@@ -303,6 +303,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A mass delete of large objects left their pieces past the reclaim time](bugs/cluster/collector-drops-removals.md)
 - [One node led the control group, the change log and a full share of shards](bugs/cluster/control-and-feed-share-a-leader.md)
 - [The control leader could deadlock](bugs/cluster/control-leader-deadlock.md)
+- [Broken links between live nodes stopped seals, and then all puts](bugs/cluster/cut-links-stop-seals.md)
 - [A rule of 100 years expires a tile dated 1970 (A17)](bugs/cluster/cutoff-before-1970.md)
 - [A demotion never ended under a control leader of version 2.1](bugs/cluster/demotion-outlasts-its-leader.md)
 - [A displaced node could not rejoin as the fifth node](bugs/cluster/displaced-node-cannot-rejoin.md)
@@ -547,6 +548,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A slow cluster multiplied its own reads](bugs/overload/decodes-multiply-overload.md)
 - [Outboxes filled the SSDs, and flat keys filled the feed](bugs/overload/feed-queues-have-no-bound.md)
 - [A gateway's limit outlived the overload](bugs/overload/limit-outlives-overload.md)
+- [Excess reads filled the run queue, and live nodes appeared to have failed](bugs/overload/reads-fill-the-run-queue.md)
 - [Several slow nodes were avoided late, and stalling nodes regained their shards](bugs/overload/several-slow-nodes-and-returning-leaders.md)
 - [Reads did not decode around two slow nodes](bugs/overload/two-slow-nodes-are-read.md)
 
