@@ -532,6 +532,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A repeated completion ignored its checksum and size](bugs/large-objects/repeated-completion-ignores-checksum.md)
 - [A repeated completion gets 404 if the key had equal content (E13)](bugs/large-objects/repeated-completion-of-equal-object.md)
 - [A repeated completion restored a deleted key](bugs/large-objects/repeated-completion-restores-key.md)
+- [A replaced part keeps its space until its upload ends (open)](bugs/large-objects/replaced-parts-keep-their-space.md)
 - [Replaced multipart parts stay until their upload ends (partly open)](bugs/large-objects/replaced-parts-stay.md)
 - [A multipart upload is aborted by its own retry (A13)](bugs/large-objects/retried-create-aborts-upload.md)
 - [The retry of a stored large object or part got 403 or 404](bugs/large-objects/retry-denied-before-its-commit.md)
@@ -782,6 +783,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Padding cost up to 2.37x (F29)](bugs/space/small-chunk-padding.md)
 - [The compaction of small shards exceeds 2.0x through padding](bugs/space/small-compaction-stripes.md)
 - [Compaction did not resume once its reserve was spent](bugs/space/spent-reserve-stops-compaction.md)
+- [A split refuses puts at 82% full (open)](bugs/space/split-counts-the-quota-twice.md)
 - [A split stayed pending while the journals were full](bugs/space/split-pending-on-full-journals.md)
 - [A restore lost sealed content because of one staged tile (rows 8 and 9)](bugs/space/staged-tile-loses-sealed-content.md)
 - [Stale fill levels refuse writes early on small disks](bugs/space/stale-fill-levels.md)

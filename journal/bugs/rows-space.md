@@ -14,7 +14,8 @@ The rows are those of section 6 of the known bugs at 35b706de, and each exceptio
 | Versions keep a full cluster full | Fixed | [Entry](space/versions-take-the-reserve.md) |
 | Markers, new uploads and restores fill a full cluster | Fixed | [Entry](space/records-take-the-reserve.md) |
 | Five nodes: a failed disk gives "cluster is full" | Fixed | [Entry](space/failed-disk-reported-as-full.md) |
-| K30: puts refused at 82% | Not tried. It is a transient after a split, while the checkpoints' quota has both the parent's base and the children's. | [Trace](../decisions/space-rule.md). `TestRandomFullClusters` passes on seeds 1 to 100, and `TestFullClusterIsHealthyAfterARecoveryBesideAStaleSurvivor` on 1 to 48. |
+| K30: puts refused at 82% | Failed attempt. It is a transient of 6 s after a split. | [Entry](space/split-counts-the-quota-twice.md) |
+| K31: a split waits for half full journals | Failed attempt, and a proof | [Entry](space/split-pending-on-full-journals.md) |
 | A split's child stops reclaiming | Fixed earlier | [Entry](checkpoints/split-child-loses-its-earnings.md) |
 | Table rebuilds starve compaction and checkpoints | Fixed earlier | [Tables](space/listing-tables-bypass-the-budget.md), [lag](recovery/budget-starves-checkpoints.md) |
 | Deleted tiles stay in the audit log's segments | Fixed | [Entry](audit/audit-records-keep-dead-space.md) |
@@ -47,15 +48,15 @@ The rows are those of section 6 of the known bugs at 35b706de, and each exceptio
 | Rebalances and drains | Proof: widening writes each byte twice. | [Entry](space/writes-outside-the-budget.md) |
 | Nodes join a full cluster | Proof for 2.1x of the 2.4x | [Entry](space/leveling-of-a-full-cluster.md) |
 | A failure among few uploads | Failed attempt | [Entry](space/writes-outside-the-budget.md) |
-| A restarted node charges no abandoned chunk | Not tried | [Why it is hard](space/writes-outside-the-budget.md) |
+| A restarted node charges no abandoned chunk | Failed attempt: it charged freed chunks too. | [Entry](space/writes-outside-the-budget.md) |
 | Trickles | Proof: a durable delete takes 12 KiB every 2 minutes. | [Entry](space/writes-outside-the-budget.md) |
 | A small shard's first wave | Fixed | [Entry](space/first-wave-of-a-small-shard.md) |
-| Large keys and attributes | Proof from 20% of the tile at 3+2. From 15 to 20%: not tried. | [Entry](recovery/budget-starves-checkpoints.md) |
+| Large keys and attributes | Proof from 20% of the tile at 3+2. From 15 to 20%: two failed attempts. | [Entry](recovery/budget-starves-checkpoints.md) |
 | A directory for each tiny tile | Proof under 320 bytes, and failed attempts up to 500 | [Entry](space/directory-per-tile-checkpoints.md) |
 | Overwritten tiles that are smaller than their keys | Proof: they are a case of large keys. | [Entry](space/overwritten-segments-outlive-reclaim-time.md) |
 | Multipart overwrites without `read` | Fixed | [Entry](large-objects/write-only-multipart-overwrites.md) |
 | Audited reads; audited tiny tiles | Proof, and a failed attempt | [Entry](audit/audit-log-amplification.md) |
-| Small chunks on ext4 | Not tried. One sync for several chunks might help under load. | [Entry](space/file-system-amplification.md) |
+| Small chunks on ext4 | Proof below 100 KiB, and a failed attempt above | [Entry](space/file-system-amplification.md) |
 | Two replicas down, with few writes | Failed attempt: the alternative wrote 2.08x to labels alone. | [Entry](devices/old-ssd-undetected.md) |
 
 ## Space that is reclaimed late
@@ -65,7 +66,15 @@ The rows are those of section 6 of the known bugs at 35b706de, and each exceptio
 | Under one third dead | Proof | [Entry](space/writes-outside-the-budget.md) |
 | The budget is spent | See K27 above | |
 | An unfunded checkpoint, with T under 4 minutes | A trade: the free within T wrote 2.36x and 2.59x. | [Under load](checkpoints/frees-lift-the-checkpoint-budget.md), [after a split](checkpoints/free-after-split-forces-checkpoints.md) |
-| Replaced parts of an open upload | Not tried. A Go client of version 3 may still complete with the old part, and would acknowledge an object without pieces. | `TestReplacedPartsOfAnOpenUploadAreReclaimed` |
+| Replaced parts of an open upload | Proof, while Go clients of version 3 are supported | [Entry](large-objects/replaced-parts-keep-their-space.md) |
+
+## Minor issues
+
+| Issue | State |
+|---|---|
+| A refused large object counts as logical bytes | Not tried. Its pieces were written, and taking them back changes the result of an apply. |
+| A fragmented reserve; the reads of a rebuild | [Proofs](space/reserve-and-rebuild-overheads.md) |
+| A sampler inside a viewport gets its priority | Not tried |
 
 ## Contradictions
 

@@ -2,9 +2,9 @@
 # Stores many real tiles in slide indexes, runs the peak mix on them while nodes die, and verifies them. See docs/scale.md.
 #
 # Usage: slide-indexes.sh BINARY [TILE_COUNT]
-# BASE_PORT, NODE_COUNT, TILE_SIZE, LAYOUT, SLIDE_TILES, RATE and DURATION override defaults. The cluster is in TMPDIR.
+# BASE_PORT, NODE_COUNT, TILE_SIZE, INDEXED_SHARE, LAYOUT, SLIDE_TILES, RATE and DURATION override defaults. The cluster is in TMPDIR.
 set -euo pipefail
-binary=$1 tile_count=${2:-100000000} node_count=${NODE_COUNT:-8} tile_size=${TILE_SIZE:-200}
+binary=$1 tile_count=${2:-100000000} node_count=${NODE_COUNT:-8} tile_size=${TILE_SIZE:-300}
 directory=$(mktemp -d)
 trap '"$binary" cluster down --dir "$directory" >/dev/null; rm -rf "$directory"' EXIT
 
@@ -56,8 +56,8 @@ inject_faults() {
   --shards $((2 * node_count)) --capacity-size 400GiB --cache-size 64MiB --journal-size 256MiB --slide-index-delay 10s >/dev/null
 run_bench get --mode batch --cold --duration 1s --verify none >/dev/null
 report "uploaded"
-# Tables of tiny tiles wait for the write budget, which is spent near an amplification of 2.
-wait_until ".slide_index_tile_count >= $tile_count * (if .capacity_amplification > 1.87 then 0.9 else 0.99 end)" 3600
+# Staged tiles get no index. Tiles of under 300 bytes may not pay for all tables, and then need a lower INDEXED_SHARE.
+wait_until ".slide_index_tile_count >= ($tile_count - .staged_bytes / $tile_size) * ${INDEXED_SHARE:-0.99}" 3600
 report "indexed"
 sleep 120
 report "two minutes later"

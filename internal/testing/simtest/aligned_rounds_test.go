@@ -49,7 +49,7 @@ func TestOpenLoopPutsShareSyncs(t *testing.T) {
 	}{
 		"recycled_files": {600, 1.4, true},
 		"new_files":      {600, 2.4, false},
-		"peak_share":     {1500, 0.95, true},
+		"peak_share":     {1500, 0.9, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

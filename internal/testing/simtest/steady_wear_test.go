@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
+	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
@@ -35,19 +36,12 @@ type steadyMix struct {
 	allowsBursts bool
 }
 
-// getMaxAmplification returns 2.0, unless one copy of each tile and of its metadata exceeds that at 3+2. A random mix
-// may then write a tenth more than those copies. A retained tile has a second record.
+// getMaxAmplification returns 2.0, or for a random mix the cost of one copy of each tile and its metadata at 3+2 if that is more.
 func (m steadyMix) getMaxAmplification() float64 {
-	getCost := func(recordCount int) float64 {
-		return 5.0 / 3 * (1 + float64(recordCount*m.metadataSize)*3/4/float64(m.tileSize))
-	}
-	switch {
-	case getCost(1) <= 2 || !m.allowsBursts:
+	if !m.allowsBursts {
 		return 2
-	case m.undeletePeriod > 0:
-		return 1.1 * getCost(2)
 	}
-	return 1.1 * getCost(1)
+	return max(2, 5.0/3*(1+float64(m.metadataSize)*3/4/float64(m.tileSize)))
 }
 
 func (r *trial) makeRandomMetadata(size int) client.Attributes {
@@ -143,9 +137,18 @@ func checkSteadyMix(t *testing.T, seed uint64, mix steadyMix) {
 			}
 		}
 		r.Sleep(mix.undeletePeriod + reclaimTime)
-		// The last slides are partly deleted, and compaction waits for the checkpoints of large records.
-		if current := r.GetStatus(); current.DeadBytes > current.LiveBytes || !hasLargeRecords && current.DeadBytes > current.LiveBytes/6 {
-			r.Fatalf("%d bytes are dead beside %d live bytes, one reclaim time after a load of %.2fx", current.DeadBytes, current.LiveBytes, current.CapacityAmplification)
+		// The frees wait for the checkpoints of large records, but only until their deadline.
+		if current := r.GetStatus(); hasLargeRecords && current.DeadBytes <= current.LiveBytes {
+			r.Sleep(checkpoint.MaxDelay)
+		}
+		// The last slides are partly deleted, and their compaction needs the write budget.
+		current := r.GetStatus()
+		maxDeadBytes := current.LiveBytes / 6
+		if hasLargeRecords && current.CompactionBudgetBytes <= 0 {
+			maxDeadBytes = current.LiveBytes / 2
+		}
+		if current.DeadBytes > maxDeadBytes {
+			r.Fatalf("%d bytes are dead beside %d live bytes, after a load of %.2fx", current.DeadBytes, current.LiveBytes, current.CapacityAmplification)
 		}
 	})
 }
@@ -162,7 +165,8 @@ func TestSlidesWithALargeFileStayWithinTheAmplificationLimit(t *testing.T) {
 
 func TestRescansWithLargeMetadataStayWithinTheAmplificationLimit(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, amplificationFailurePattern, func(t *testing.T) {
+	// One copy of each tile and its metadata is 2.083x.
+	knownbug.ExpectFailure(t, `amplification is 2\.0[0-8]\d*x, expected at most 2.0x`, func(t *testing.T) {
 		checkSteadyMix(t, 0, steadyMix{slideCount: 12, tileCount: 200, tileSize: 6000, metadataSize: 2000, rescanInterval: 4, roundTime: 3 * time.Second})
 	})
 }

@@ -25,3 +25,13 @@ A model that wrote none of these read them, and ran the seal test and the repair
 - The repair test's replacement is strict: all four seeds fail with the repair disabled.
 - **Still weaker than their old forms:** the syncs at the peak share, the 90% of `slide-indexes.sh`, and `checkReclaimWithLargeCheckpoint`.
   That one's load has written over 2.7x before it waits, so its condition on the budget always holds, and its first phase ends after 3 s with nothing reclaimed. It thus proves only that the pressure ends.
+
+## Made stricter after that review
+
+| Test | Now | Result |
+|---|---|---|
+| `checkReclaimWithLargeCheckpoint` | It fills until puts have been refused for 7 s, and counts only accepted tiles as deleted. A second variant deletes tiles with short keys, so the checkpoint stays large, and has the old assertion: half of the bytes reclaimed without puts. | Passes. The variant with a split had taken a [transient refusal](../space/split-counts-the-quota-twice.md) for a full cluster, and deleted at about 76% full. With long keys the first phase still proves only that the pressure ends. |
+| `slide-indexes.sh` | 99% of the sealed tiles, whatever the amplification. The default tile has 300 bytes, not 200. | 2 million tiles of 300 bytes: 98.6% of all tiles, the staged ones included, at 1.80x. Of 200 bytes: 45%, at 1.86x; all tables would make 1.95x, which is beyond the budget. Only the indexing was run, not the faults. The run with 150 bytes in docs/scale.md passes `INDEXED_SHARE=0.9`. |
+| `TestOpenLoopPutsShareSyncs` | 0.9 at the peak share, not 0.95 | Measured: 0.857. The old 0.6 is one sync in 5.6 ms on each node, a mean wait of 2.8 ms. The next test forbids the rounds that gave it. |
+| The random mixes' wear | At most one copy of each tile and its metadata, without the tenth and the second record. Seed 23 may write 4.17x, not 7.33x. The rescans' expected failure must stay under 2.09x. | Seeds 1 to 40 pass. |
+| Their dead bytes | A sixth of the live bytes for every mix, with large records after the checkpoints' deadline. Only a spent budget allows half. | Seeds 20 (36%) and 35 (18%) need that exception, which is in the known issues. The other 38 keep the sixth. |

@@ -28,6 +28,18 @@ Simulation, 3+2, whole slides expire after 300 s, three turnovers, T = 24 h. Eac
 
 These runs end before a base is overdue. That adds a 15th to the checkpoints' cost (computed). Until then the chain keeps its garbage: 90 MB beside 48 MB of live tiles with 2,000 bytes.
 
+## Attempts between 15 and 20%
+
+With chunks of 1 MiB and the last run after the load, 1,200 and 1,500 bytes of metadata wrote 2.013x and 2.090x, against 1.917x and 1.979x for one copy.
+
+| Attempt | 1,200 | 1,500 |
+|---|---|---|
+| Zstandard's best level | 2.013 | 2.087 |
+| No merges of runs | 2.013 | 2.090 |
+
+A list of the runs showed the rest: they held the records of 76 slides for 60 that were written. That fits tiles that are staged at one run, and whose seal changes their records for the next (inferred from the sizes).
+Not built: runs without the attributes of staged tiles. A recovery that finds such a tile's payload would return it without its metadata. The rescans, at 2.18x against 2.083x, were not run again.
+
 ## A directory for each tile
 
 The deadline took tiny tiles with a directory each above 2.0x. [That has its own entry](../space/directory-per-tile-checkpoints.md).

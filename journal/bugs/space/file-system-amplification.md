@@ -9,3 +9,6 @@
 - **Not covered:** a `--chunk-size` below the default on ext4 (`TestFileSystemJournalOfSmallChunksStaysWithinTheAmplificationLimit`). `status` still lacks the file system's writes.
 
 Preallocation was rejected without a run: the conversion of an unwritten extent is journaled too, and writing zeros first costs 1x.
+
+**Failed attempt for small chunks:** in narrow geometries the smallest chunk became 7/8 of `--chunk-size`. With 128 KiB, the test went from 3.19x to 1.96x. But `TestPackStripeAcceptsAnyTileSize` failed,
+and small slides lose their own segments, which is what a small chunk size is set for. Withdrawn. Below 100 KiB no packing helps: 5/3 × (1 + 20/100) is 2.0, and a seal cannot commit before its chunks are synced.

@@ -15,4 +15,5 @@ Each has a test in `wear_known_bugs_test.go`. C is the cost of a seal.
 - **A widening rebalance** writes every byte a second time, at least 1.2 + 1.2. A drain of one of N nodes adds C/N.
 - **A trickle of deletes.** A delete reaches a checkpoint within 2 minutes, and one that survives two failures takes three blocks, 12 KiB, however little is written. Delaying it would let a recovery undo deletes of any age. At the largest minimum size that is 4.3 GB a year for a shard.
 - **The first failure among few uploads.** At 3+2, losing 19% of a turnover exceeds 2.0. Limiting the seals in flight from the start was tried. That test then cost 1.69x, but a new cluster staged all its uploads, and four other tests failed, `TestDirectSealSkipsTheJournal` among them. It was undone.
-- **Abandoned chunks on a node that restarts are not charged.** Its first sweep cannot tell them from chunks that were freed or repaired while it was down, and charging those would stop compaction after every outage. The restart limits its seals and doubles its margin instead. Not tried: a stored list of unconfirmed chunks.
+- **Abandoned chunks on a node that restarts are not charged.** Its first sweep cannot tell them from chunks that were freed or repaired while it was down, and charging those would stop compaction after every outage. The restart limits its seals and doubles its margin instead. Failed attempt: a start counted the last 64 chunks of each disk as unconfirmed. The test then passed, but a node that had only been down while a slide was deleted
+  charged 1.3 of its 4.6 MB as abandoned. Withdrawn. An exact list needs a new record in the slot table, and was not built.
