@@ -382,6 +382,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The expiry of indexed descriptors left their images complete](bugs/completion/expired-descriptor-ends-no-completion.md)
 - [A restarted reader of the feed missed deletes](bugs/completion/feed-readers-missed-deletes.md)
 - [`upgrade finalize` completed slides whose tiles had been deleted](bugs/completion/finalization-completed-slides-after-deletes.md)
+- [`changes --from-now` saved no cursor if its first job failed](bugs/completion/from-now-saves-no-cursor.md)
 - [`upload` accepted an IIIF pyramid without a tiny edge tile, and a cut ImageJ TIFF](bugs/completion/iiif-edge-tile-and-imagej-stack.md)
 - [An image stayed `completed` after its descriptor or a named level had changed](bugs/completion/image-stays-complete-after-a-part-changes.md)
 - [A changed image stayed complete while the feed's shard was down](bugs/completion/image-stays-complete-behind-a-backlog.md)

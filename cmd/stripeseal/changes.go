@@ -93,6 +93,16 @@ func (c *changesCommand) followChanges(ctx context.Context, connection *client.C
 
 // printUntilEnd prints the present slides, or else every change after the cursor that was acknowledged before the call.
 func (c *changesCommand) printUntilEnd(ctx context.Context, connection *client.Client, options client.ChangeOptions) error {
+	// A synced page can have changes, and a failed job needs a cursor from before them.
+	if options.Cursor == client.CursorNow {
+		page, err := connection.ReadChanges(ctx, c.Bucket, options)
+		if err == nil {
+			err = c.saveCursor(page.Cursor)
+		}
+		if options.Cursor = page.Cursor; err != nil {
+			return err
+		}
+	}
 	options.IsPresentOnly = options.Cursor == ""
 	options.IsSynced = !options.IsPresentOnly
 	for lastPageAt := time.Now(); ; {
