@@ -11,7 +11,7 @@ import (
 	"stripeseal/internal/transport/protocol"
 )
 
-// FindLostTiles is for the S3 gateway. It returns the keys of infos whose content is lost, which Head does not show.
+// FindLostTiles is for the S3 gateway and the follower. It returns the keys of infos whose content is lost, which Head does not show.
 // Below feature level 3, it misses a small tile whose stripe lacks too many chunks.
 func (c *Client) FindLostTiles(ctx context.Context, bucket string, infos []Info) (map[string]bool, error) {
 	isLost, keys := map[string]bool{}, make([]string, len(infos))

@@ -251,6 +251,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [One gateway with an expired certificate stops the backup](bugs/backup/one-expired-certificate-stops-backup.md)
 - [A partition that waited for another copied nothing, and scans waited for each 32 slides](bugs/backup/partitions-wait-without-copying.md)
 - [A backup at its quota never copies the deletes that would free it](bugs/backup/quota-stops-backup.md)
+- [A forced recovery of the backup stopped the audit copy and all copied purges](bugs/backup/recovery-stops-the-audit-copy.md)
 - [A renamed tile is missing from the backup under both names](bugs/backup/renamed-tile-missing-under-both-names.md)
 - [Under the shipped unit, two followers keep replacing each other](bugs/backup/replaced-follower-restarts.md)
 - [A reset confirmed the deletes up to the follower's next start](bugs/backup/reset-confirms-later-deletes.md)

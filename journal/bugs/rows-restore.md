@@ -50,6 +50,7 @@
 | A restore after a release and a purge deletes live tiles | [Fixed](restore/released-hold-drops-the-limit-of-a-purge.md) |
 | Intact retained tiles stay `unknown` after a salvage | [Fixed](restore/retained-tiles-fail-their-trailers.md) |
 | A credential destroys locked tiles by removing nodes | [Fixed](access/forced-removal-destroys-locked-tiles.md) |
+| A recovery of the backup stops its audit copy and purges | [Fixed](backup/recovery-stops-the-audit-copy.md) |
 | A shard stays degraded | **Open.** [The fix was withdrawn](recovery/diverged-replica-never-catches-up.md). |
 | A shard without a checkpoint | **Open.** [Two attempts](recovery/first-checkpoint-waits-for-budget.md) have failed. |
 

@@ -47,7 +47,9 @@ func (c *Copier) getKey(name string) string { return c.DestinationBucket + "/" +
 // CopyBatches copies the batches that the source has stored since the last call.
 func (c *Copier) CopyBatches(ctx context.Context) error {
 	stored, _, err := c.Store.Get(ctx, c.AuditBucket, c.getKey("cursor"))
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
+	if errors.Is(err, client.ErrLost) {
+		c.nextLongPassAt = time.Time{}
+	} else if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
 	cursor, overlap, startedAt := string(stored), shortOverlap, time.Now()
@@ -59,7 +61,7 @@ func (c *Copier) CopyBatches(ctx context.Context) error {
 		if err != nil || len(page.Keys) == 0 {
 			return err
 		}
-		if err := c.copyMissing(ctx, page.Keys); err != nil {
+		if err := c.copyMissing(ctx, page.Keys, overlap == longOverlap); err != nil {
 			return err
 		}
 		if startAfter, hasMore = page.Keys[len(page.Keys)-1], page.HasMore; startAfter > cursor {
@@ -74,17 +76,28 @@ func (c *Copier) CopyBatches(ctx context.Context) error {
 	return nil
 }
 
-func (c *Copier) copyMissing(ctx context.Context, keys []string) error {
+// copyMissing with checksContent also replaces the copies whose content a forced recovery has lost.
+func (c *Copier) copyMissing(ctx context.Context, keys []string, checksContent bool) error {
 	copies := make([]string, len(keys))
 	for index, key := range keys {
 		copies[index] = c.getKey(logDirectory + key + batchSuffix)
 	}
 	results := c.Store.HeadBatch(ctx, c.AuditBucket, copies)
+	var found []client.Info
+	for _, result := range results {
+		if result.Err == nil && checksContent {
+			found = append(found, result.Info)
+		}
+	}
+	isLost, err := c.Store.FindLostTiles(ctx, c.AuditBucket, found)
+	if err != nil {
+		return err
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(copyConcurrency)
 	for index, result := range results {
 		tasks.Go(func() error {
-			if !errors.Is(result.Err, client.ErrNotFound) {
+			if !errors.Is(result.Err, client.ErrNotFound) && !isLost[copies[index]] {
 				return result.Err
 			}
 			return c.copyBatch(ctx, keys[index], copies[index])
@@ -93,19 +106,40 @@ func (c *Copier) copyMissing(ctx context.Context, keys []string) error {
 	return tasks.Wait()
 }
 
-// copyBatch queues the batch's purges first, so that none is missed after a crash.
-func (c *Copier) copyBatch(ctx context.Context, key, copyKey string) error {
+// readRecords returns nil if the source no longer has the batch with key.
+func (c *Copier) readRecords(ctx context.Context, key string) ([]audit.Record, error) {
 	batch, err := c.Source.ReadAuditBatch(ctx, key)
 	if err != nil || batch == nil {
-		return err
+		return nil, err
 	}
 	records, err := audit.DecodeBatch(batch)
 	if err != nil {
-		return fmt.Errorf("decode the batch %q: %w", key, err)
+		return nil, fmt.Errorf("decode the batch %q: %w", key, err)
+	}
+	return append([]audit.Record{}, records...), nil
+}
+
+// formatRecordID names a record without a slash, so that a queue is one directory.
+func formatRecordID(batchKey string, index int) string {
+	return fmt.Sprint(strings.ReplaceAll(batchKey, "/", "-"), "_", index)
+}
+
+// parseBatchKey returns the batchKey of formatRecordID, which has no hyphen after its date.
+func parseBatchKey(id string) string {
+	date := id[:min(len(id), len(time.DateOnly))]
+	rest := id[len(date):max(len(date), strings.LastIndex(id, "_"))]
+	return date + strings.ReplaceAll(rest, "-", "/")
+}
+
+// copyBatch queues the batch's purges first, so that none is missed after a crash.
+func (c *Copier) copyBatch(ctx context.Context, key, copyKey string) error {
+	records, err := c.readRecords(ctx, key)
+	if err != nil || records == nil {
+		return err
 	}
 	var lines bytes.Buffer
 	for index := range records {
-		if err := errors.Join(c.queuePurge(ctx, &records[index], fmt.Sprint(strings.ReplaceAll(key, "/", "-"), "_", index)), json.NewEncoder(&lines).Encode(records[index].ToJSON())); err != nil {
+		if err := errors.Join(c.queuePurge(ctx, &records[index], formatRecordID(key, index)), json.NewEncoder(&lines).Encode(records[index].ToJSON())); err != nil {
 			return err
 		}
 	}

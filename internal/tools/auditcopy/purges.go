@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"stripeseal/client"
@@ -74,8 +76,12 @@ func (c *Copier) runDuePurges(ctx context.Context, end string, protectedDirector
 		}
 		due := slices.DeleteFunc(page.Tiles, func(info client.Info) bool { return info.Key >= end })
 		batches := map[bool][]pendingPurge{}
-		for _, info := range due {
-			if purge, isReady, err := c.checkPurge(ctx, info.Key, protectedDirectories); err != nil {
+		queued, err := c.readPurges(ctx, due)
+		if err != nil {
+			return err
+		}
+		for _, purge := range queued {
+			if isReady, err := c.checkPurge(ctx, purge, protectedDirectories); err != nil {
 				return err
 			} else if isReady {
 				batches[purge.IsWholeName] = append(batches[purge.IsWholeName], purge)
@@ -92,39 +98,63 @@ func (c *Copier) runDuePurges(ctx context.Context, end string, protectedDirector
 	}
 }
 
-func (c *Copier) readPurge(ctx context.Context, key string) (purge pendingPurge, err error) {
-	content, _, err := c.Store.Get(ctx, c.AuditBucket, key)
-	if purge.key = key; err == nil {
-		err = json.Unmarshal(content, &purge)
+// readPurges returns the entries of a queue. It leaves out those that are lost for good, which `stripeseal unreadable` lists.
+func (c *Copier) readPurges(ctx context.Context, entries []client.Info) (purges []pendingPurge, _ error) {
+	for _, entry := range entries {
+		content, _, err := c.Store.Get(ctx, c.AuditBucket, entry.Key)
+		if errors.Is(err, client.ErrLost) {
+			if err = c.queueAgain(ctx, entry.Key); err == nil {
+				content, _, err = c.Store.Get(ctx, c.AuditBucket, entry.Key)
+			}
+		}
+		if errors.Is(err, client.ErrLost) {
+			c.Logger.Warn("a queued purge is lost, and the source no longer has its receipt; repeat it and delete the key", "bucket", c.AuditBucket, "key", entry.Key)
+			continue
+		}
+		purge := pendingPurge{key: entry.Key}
+		if err == nil {
+			err = json.Unmarshal(content, &purge)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read %q: %w", entry.Key, err)
+		}
+		purges = append(purges, purge)
 	}
-	if err != nil {
-		return purge, fmt.Errorf("read %q: %w", key, err)
-	}
-	return purge, nil
+	return purges, nil
 }
 
-func (c *Copier) checkPurge(ctx context.Context, key string, protectedDirectories []string) (purge pendingPurge, isReady bool, err error) {
-	if purge, err = c.readPurge(ctx, key); err != nil {
-		return purge, false, err
+// queueAgain rewrites the entries of the receipt that entryKey names, if the source still has it.
+func (c *Copier) queueAgain(ctx context.Context, entryKey string) error {
+	_, id, _ := strings.Cut(path.Base(entryKey), "_")
+	batchKey := parseBatchKey(id)
+	records, err := c.readRecords(ctx, batchKey)
+	for index := range records {
+		if formatRecordID(batchKey, index) == id {
+			return c.queuePurge(ctx, &records[index], id)
+		}
 	}
+	return err
+}
+
+func (c *Copier) checkPurge(ctx context.Context, purge pendingPurge, protectedDirectories []string) (isReady bool, err error) {
 	for _, directory := range protectedDirectories {
 		if clustermap.ArePrefixesNested(directory, purge.Prefix) {
 			page, err := c.Store.List(ctx, c.DestinationBucket, client.ListOptions{Prefix: max(directory, purge.Prefix), Limit: 1})
 			if err != nil || len(page.Tiles) > 0 {
-				return purge, false, err
+				return false, err
 			}
 		}
 	}
 	err = c.Store.CheckDeletable(ctx, client.LegalHold{Bucket: c.DestinationBucket, Prefix: purge.Prefix, IsPartial: !purge.IsWholeName})
 	if errors.Is(err, client.ErrLegalHold) {
-		return purge, false, nil
+		return false, nil
 	} else if err != nil {
-		return purge, false, err
+		return false, err
 	}
 	if err = c.checkNotRetained(ctx, purge); errors.Is(err, errRetained) {
-		return purge, false, nil
+		return false, nil
 	}
-	return purge, err == nil, err
+	return err == nil, err
 }
 
 var errRetained = errors.New("the destination retains a tile under the prefix of a purge")

@@ -15,6 +15,13 @@ import (
 	"stripeseal/internal/tools/localcluster"
 )
 
+func TestRecordIDHasTheKeyOfItsBatch(t *testing.T) {
+	const key = "2027-01-10/18/04/05_1799604240_acts_3_00000000000000ab"
+	if parsed := parseBatchKey(formatRecordID(key, 12)); parsed != key {
+		t.Fatalf("the batch key is %q, expected %q", parsed, key)
+	}
+}
+
 // A purge that was queued long ago must not erase what has been deleted since.
 func TestPurgeWaitsForRetainedTilesAndHolds(t *testing.T) {
 	if testing.Short() {

@@ -49,11 +49,9 @@ func (c *Copier) redactLog(ctx context.Context, dueAt time.Time) error {
 	if err != nil || len(due) == 0 {
 		return err
 	}
-	pass := &redaction{Copier: c, purges: make([]pendingPurge, len(due)), isDeadByName: map[bucketName]bool{}}
-	for index, info := range due {
-		if pass.purges[index], err = c.readPurge(ctx, info.Key); err != nil {
-			return err
-		}
+	pass := &redaction{Copier: c, isDeadByName: map[bucketName]bool{}}
+	if pass.purges, err = c.readPurges(ctx, due); err != nil || len(pass.purges) == 0 {
+		return err
 	}
 	slices.SortFunc(pass.purges, func(a, b pendingPurge) int { return len(a.Prefix) - len(b.Prefix) })
 	if err := pass.redactBatches(ctx); err != nil {
@@ -125,16 +123,15 @@ func (n bucketName) isSelectedBy(purge pendingPurge) bool {
 
 // listOriginalNames returns nil if the source no longer has the batch. It keeps the names that are live, held or locked.
 func (r *redaction) listOriginalNames(ctx context.Context, copyKey string) (map[bucketName]bool, error) {
-	batch, err := r.Source.ReadAuditBatch(ctx, strings.TrimSuffix(strings.TrimPrefix(copyKey, r.getKey(logDirectory)), batchSuffix))
-	if err != nil || batch == nil {
+	records, err := r.readRecords(ctx, strings.TrimSuffix(strings.TrimPrefix(copyKey, r.getKey(logDirectory)), batchSuffix))
+	if err != nil || records == nil {
 		return nil, err
 	}
-	records, err := audit.DecodeBatch(batch)
 	names := map[bucketName]bool{}
 	for _, record := range records {
 		names[bucketName{record.Bucket, record.Slide}] = true
 	}
-	return names, err
+	return names, nil
 }
 
 // isDead reports whether no key of the source starts with name.
