@@ -3,6 +3,7 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from conftest import Cluster, generate_slide
 
 from stripeseal import Change, Client, CursorExpiredError, IncompleteSlideError, RequestError, StorageIndex
 from stripeseal._changes import list_slides
+from stripeseal._read import read_tiles
 from stripeseal._slides import list_key_slides
 from stripeseal.zarr import StripesealStore
 
@@ -218,6 +220,30 @@ def test_feed_ends_the_completion_of_a_store_without_a_suffix(client: Client) ->
     delete_level_of_complete_image(client, "image/")
     time.sleep(5)  # The change of a named level reaches its image within 4 s.
     assert get_events(client)["image/"] == "changed"
+
+
+def test_scan_looks_for_the_metadata_of_many_slides_in_one_request(client: Client) -> None:
+    slides = [f"study/series-{index}/" for index in range(300)]
+    client.upload({f"{slide}1.dcm": b"1" for slide in slides})
+    client.upload({f"{slide}_SUCCESS": b"" for slide in slides})
+    with mock.patch("stripeseal._completion.read_tiles", wraps=read_tiles) as read_metadata:
+        assert len(list(client.scan("study/", require_complete=True))) == len(slides)
+    assert read_metadata.call_count == 2
+    delete_level_of_complete_image(client, "study/store/")
+    with pytest.raises(IncompleteSlideError, match="level 's1'"):
+        list(client.scan("study/", require_complete=True))
+
+
+def test_level_with_a_dot_in_its_path_is_found(client: Client) -> None:
+    attributes = {"multiscales": [{"datasets": [{"path": "./s0"}]}]}
+    client.upload({"a.zarr/.zattrs": json.dumps(attributes).encode(), "a.zarr/s0/0": b"0"}, complete="a.zarr")
+    assert len(list(client.scan("a.zarr/", require_complete=True))) == 2
+
+
+def test_slide_with_the_longest_name_has_no_metadata(client: Client) -> None:
+    slide = "x" * (1024 - len("/_SUCCESS")) + "/"
+    client.upload({f"{slide}a": b"0"}, complete=slide)
+    assert len(list(client.scan(slide, require_complete=True))) == 1
 
 
 def test_label_image_without_one_of_its_levels_is_incomplete(client: Client) -> None:

@@ -1,20 +1,26 @@
 """Checks that the slides of a read are complete."""
 
 import json
+import posixpath
+from bisect import bisect_left
 from collections.abc import Iterable
 from datetime import datetime, timedelta
 from typing import Any
 from urllib.parse import unquote
 
+from stripeseal._archive import Tile
 from stripeseal._changes import Change, list_slides
 from stripeseal._errors import IncompleteSlideError, RequestError
 from stripeseal._listing import list_pages
 from stripeseal._read import read_tiles
-from stripeseal._slides import DEEP_ZOOM_EXTENSION, DEEP_ZOOM_SUFFIX, MARKER, get_slide, iterate_directories
+from stripeseal._slides import DEEP_ZOOM_EXTENSION, DEEP_ZOOM_SUFFIX, MARKER, get_slide, is_zarr, iterate_directories
 from stripeseal._transport import Transport
 
 # A descriptor and its marker are dated by different nodes, whose cluster times differ by less than this.
 _CLOCK_TOLERANCE = timedelta(milliseconds=250)
+# The number of slides whose Zarr metadata one request looks for.
+_METADATA_BATCH_SIZE = 256
+_MAX_KEY_SIZE = 1024
 
 
 def is_denied(error: RequestError) -> bool:
@@ -38,7 +44,7 @@ def _list_children(content: bytes) -> tuple[list[str], list[str]]:
             groups += attributes["labels"]
         if "bioformats2raw.layout" in attributes and not groups:
             groups.append("0")
-        return [path.strip("/") for path in levels], [path.strip("/") for path in groups]
+        return [posixpath.normpath(path.strip("/")) for path in levels], [path.strip("/") for path in groups]
     except (ValueError, KeyError, TypeError, AttributeError):
         return [], []
 
@@ -55,6 +61,9 @@ class CompletionCheck:
         self._slides = self._read_states()
         self._descriptors = self._read_descriptors(self._slides)
         self._required_slides: set[str] = set()
+        # Only its metadata tells a Zarr store, whose name need not end in .zarr.
+        self._possible_stores = sorted(filter(self._is_possible_store, self._slides))
+        self._stores_by_batch: dict[int, set[str]] = {}
 
     def require_key(self, key: str) -> None:
         """Raise unless the slide of key was complete. A Deep Zoom descriptor counts as a part of its slide."""
@@ -72,8 +81,7 @@ class CompletionCheck:
             raise IncompleteSlideError(
                 f"slide {slide!r} is not complete: {_get_descriptor_key(slide)!r} was put after {slide + MARKER!r}"
             )
-        # Only its metadata tells a Zarr store, whose name need not end in .zarr.
-        if not slide.endswith(DEEP_ZOOM_SUFFIX) and slide.startswith(self._prefix):
+        if (is_zarr(slide) and slide.startswith(self._prefix)) or self._has_zarr_children(slide):
             self._require_levels(slide)
         self._required_slides.add(slide)
 
@@ -92,16 +100,36 @@ class CompletionCheck:
             ):
                 raise IncompleteSlideError(f"slide {name!r} has changed during the read")
 
+    def _is_possible_store(self, slide: str) -> bool:
+        return slide.startswith(self._prefix) and not slide.endswith(DEEP_ZOOM_SUFFIX) and not is_zarr(slide)
+
+    def _has_zarr_children(self, slide: str) -> bool:
+        """Return whether slide is a possible store whose metadata names a level or a group."""
+        if not self._is_possible_store(slide):
+            return False
+        batch_index = bisect_left(self._possible_stores, slide) // _METADATA_BATCH_SIZE
+        if batch_index not in self._stores_by_batch:
+            start = batch_index * _METADATA_BATCH_SIZE
+            documents = self._read_metadata(self._possible_stores[start : start + _METADATA_BATCH_SIZE])
+            self._stores_by_batch[batch_index] = {
+                next(iterate_directories(document.key)) for document in documents if any(_list_children(document.data))
+            }
+        return slide in self._stores_by_batch[batch_index]
+
+    def _read_metadata(self, directories: list[str]) -> list[Tile]:
+        keys = [directory + name for directory in directories for name in ("zarr.json", ".zattrs")]
+        keys = [key for key in keys if len(key.encode()) <= _MAX_KEY_SIZE]
+        try:
+            return read_tiles(self._transport, self._bucket, keys, True)
+        except RequestError as error:
+            if is_denied(error):
+                return []
+            raise
+
     def _require_levels(self, slide: str) -> None:
         directories = [slide]
         while directories:
-            keys = [directory + name for directory in directories for name in ("zarr.json", ".zattrs")]
-            try:
-                documents, directories = read_tiles(self._transport, self._bucket, keys, True), []
-            except RequestError as error:
-                if is_denied(error):
-                    return
-                raise
+            documents, directories = self._read_metadata(directories), []
             for document in documents:
                 directory, (levels, groups) = next(iterate_directories(document.key)), _list_children(document.data)
                 for level in levels + groups:
