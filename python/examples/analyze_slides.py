@@ -5,6 +5,7 @@ A restarted job continues where it has stopped. It may analyze a slide twice.
 """
 
 import hashlib
+import re
 import sys
 from typing import Any
 
@@ -41,15 +42,24 @@ def analyze_zarr(client: Client, slide: str) -> str:
 def main(bucket: str, cursor_file: str) -> None:
     client = Client(bucket)
     zarr.config.set({"async.concurrency": 256})
+    last_analyzed_slide = None
     for change in client.follow_changes(cursor_file=cursor_file):
-        if change.event == "completed" and change.slide.endswith(("_files/", ".zarr/")):
-            analyze = analyze_zarr if change.slide.endswith(".zarr/") else analyze_deep_zoom
-            try:
-                print(change.slide, analyze(client, change.slide), flush=True)
-            except IncompleteSlideError as error:
-                print(f"{error}; its next completion is a new event", file=sys.stderr)
-            except (LookupError, TypeError, ValueError) as error:  # A restart would fail at the same slide.
-                print(f"{change.slide} is no readable image: {error!r}", file=sys.stderr)
+        # An image is not read while its labels are incomplete, and their completion is no event of the image.
+        labels = re.match(r"(.*?\.zarr/)(.*/)?labels/", change.slide)
+        if labels and change.event != "changed" and labels[1] != last_analyzed_slide:
+            slide = labels[1]
+        elif change.event == "completed" and change.slide.endswith(("_files/", ".zarr/")):
+            slide = change.slide
+        else:
+            continue
+        analyze, last_analyzed_slide = analyze_zarr if slide.endswith(".zarr/") else analyze_deep_zoom, None
+        try:
+            print(slide, analyze(client, slide), flush=True)
+            last_analyzed_slide = slide
+        except IncompleteSlideError as error:
+            print(f"{error}; its next completion is a new event", file=sys.stderr)
+        except (LookupError, TypeError, ValueError) as error:  # A restart would fail at the same slide.
+            print(f"{slide} is no readable image: {error!r}", file=sys.stderr)
 
 
 if __name__ == "__main__":

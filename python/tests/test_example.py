@@ -16,6 +16,8 @@ import pytest
 import zarr
 from conftest import Cluster, run_cluster
 
+from stripeseal.zarr import StripesealStore
+
 TIMEOUT = 180
 EXAMPLE = Path(__file__).parents[1] / "examples" / "analyze_slides.py"
 
@@ -63,6 +65,37 @@ def wait_until(is_done: Callable[[], bool], job: subprocess.Popen[bytes]) -> Non
         time.sleep(0.05)
 
 
+def build_environment(cluster: Cluster, endpoints: str) -> dict[str, str]:
+    keys = json.loads((cluster.directory / "cluster.json").read_text())
+    return os.environ | {
+        "AWS_ENDPOINT_URL": endpoints,
+        "AWS_ACCESS_KEY_ID": keys["access_key"],
+        "AWS_SECRET_ACCESS_KEY": keys["secret_key"],
+        "STRIPESEAL_ACCESS_KEY": keys["access_key"],
+        "STRIPESEAL_SECRET_KEY": keys["secret_key"],
+    }
+
+
+def test_job_reads_an_image_once_its_labels_are_complete(plain_cluster: Cluster, tmp_path: Path) -> None:
+    client, pixels = plain_cluster.create_bucket(), np.ones((2, 2), np.uint8)
+    image = zarr.create_group(StripesealStore(client, "a.zarr"))
+    image.create_array("0", data=pixels)
+    client.complete_slide("a.zarr")
+    zarr.create_group(StripesealStore(client, "a.zarr/labels")).create_array("cells", data=pixels)
+    command = [sys.executable, str(EXAMPLE), client.bucket, str(tmp_path / "cursor")]
+    environment, output_file = build_environment(plain_cluster, client.endpoints[0]), tmp_path / "output"
+    with (
+        output_file.open("w") as output,
+        subprocess.Popen(command, env=environment, stdout=output, stderr=output) as job,
+    ):
+        try:
+            wait_until(lambda: "its next completion" in output_file.read_text(), job)
+            client.complete_slide("a.zarr/labels")
+            wait_until(lambda: f"a.zarr/ {hashlib.sha256(pixels.data).hexdigest()}" in output_file.read_text(), job)
+        finally:
+            job.kill()
+
+
 def test_waiting_job_reads_each_slide_whole(cluster: Cluster, tmp_path: Path) -> None:
     digest = create_ome_zarr(tmp_path / "ome")
     expected = {
@@ -71,15 +104,8 @@ def test_waiting_job_reads_each_slide_whole(cluster: Cluster, tmp_path: Path) ->
         f"site/c.zarr/ {digest}",
     }
     client = cluster.create_bucket()
-    keys = json.loads((cluster.directory / "cluster.json").read_text())
     endpoints = ",".join(client.endpoints)
-    environment = os.environ | {
-        "AWS_ENDPOINT_URL": endpoints,
-        "AWS_ACCESS_KEY_ID": keys["access_key"],
-        "AWS_SECRET_ACCESS_KEY": keys["secret_key"],
-        "STRIPESEAL_ACCESS_KEY": keys["access_key"],
-        "STRIPESEAL_SECRET_KEY": keys["secret_key"],
-    }
+    environment = build_environment(cluster, endpoints)
 
     def start_upload(name: str) -> subprocess.Popen[bytes]:
         arguments = ["upload", "--endpoint", endpoints, str(tmp_path / name), f"{client.bucket}/site"]
