@@ -9,10 +9,11 @@ import threading
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
-from types import SimpleNamespace
 from typing import Any
 
+import dask.threaded
 import numpy as np
 import pytest
 import zarr
@@ -25,7 +26,6 @@ from zarr.core.sync import sync
 
 from stripeseal import Client, UnavailableError
 from stripeseal._cancellation import Cancellation
-from stripeseal._zarr_calls import wrap_dask_scheduler
 from stripeseal.zarr import StripesealStore
 
 
@@ -129,29 +129,52 @@ def test_interrupted_assignment_does_not_undo_later_write(client: Client) -> Non
     "is_dask_scheduler",
     [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug"))],
 )
-def test_thread_of_interrupted_scheduler_does_not_undo_later_write(
-    client: Client, monkeypatch: pytest.MonkeyPatch, is_dask_scheduler: bool
-) -> None:
+def test_thread_of_interrupted_scheduler_does_not_undo_later_write(client: Client, is_dask_scheduler: bool) -> None:
     other, store = create_array(client), FailingStore(client)
     array = zarr.open_array(store)
 
-    def run_task(submit: Callable[..., Any]) -> None:
-        """As dask.threaded.get_async does, wait for a thread. Its pool need not copy the caller's context."""
-        wait([submit(array.set_basic_selection, slice(None), 1)])
-
-    scheduler = SimpleNamespace(get_async=run_task)
-    if is_dask_scheduler:
-        monkeypatch.setitem(sys.modules, "dask.threaded", scheduler)
-        wrap_dask_scheduler()
+    task = partial(array.set_basic_selection, slice(None), 1)
     with ThreadPoolExecutor(1) as pool:
         pool.submit(int).result()  # The pool does not join a thread whose start is interrupted.
         try:
             with expect_interrupt() as store.fail:
-                scheduler.get_async(pool.submit)
+                if is_dask_scheduler:
+                    dask.threaded.get({"write": (task,)}, "write", pool=pool)
+                else:
+                    wait([pool.submit(task)])
             other[:] = 2
         finally:
             sync(store.finish_writes())
     np.testing.assert_array_equal(other[:], 2)
+
+
+@pytest.mark.parametrize("option", ["pool", "scheduler"])
+@pytest.mark.parametrize("has_zarr_call", [False, True])
+def test_thread_of_failed_computation_does_not_undo_later_write(
+    client: Client, option: str, has_zarr_call: bool
+) -> None:
+    array, started, resumed = create_array(client, compressors=None), threading.Event(), threading.Event()
+
+    def write_after_resume() -> None:
+        started.set()
+        resumed.wait(60)
+        if has_zarr_call:
+            array[:2] = 1
+        else:
+            client.put("c/0", b"\1\1")
+
+    def fail_after_start() -> None:
+        started.wait(60)
+        raise InterruptedError
+
+    with ThreadPoolExecutor(2) as pool:
+        dask_api: Any = dask
+        tasks = [dask_api.delayed(task)() for task in (write_after_resume, fail_after_start)]
+        with pytest.raises(InterruptedError):
+            dask_api.compute(*tasks, **{"scheduler": "threads", option: pool})
+        array[:2] = 2
+        resumed.set()
+    np.testing.assert_array_equal(array[:2], 2)
 
 
 def test_import_succeeds_if_import_of_dask_raises(tmp_path: Path) -> None:

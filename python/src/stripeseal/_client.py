@@ -11,11 +11,11 @@ from urllib.parse import unquote
 
 from stripeseal._archive import Tile
 from stripeseal._bucket import create_bucket
+from stripeseal._calls import guard_blocking_call, wrap_imported_dask
 from stripeseal._cancellation import Cancellation
 from stripeseal._changes import Change, ChangeFeed, list_slides
 from stripeseal._completion import CompletionCheck, is_denied
 from stripeseal._concurrency import map_ordered
-from stripeseal._dask_task import guard_blocking_call
 from stripeseal._errors import IncompleteSlideError, RequestError
 from stripeseal._listing import list_pages
 from stripeseal._read import read_range, read_size, read_tiles, verify_content
@@ -121,6 +121,12 @@ class Client:
         # The keys of a read request follow the size of the last tiles.
         self._read_key_count = _MAX_READ_KEY_COUNT // 4
         self._transport = Transport(urls, access_key, secret_key, ca_path, timeout, retry_timeout)
+        wrap_imported_dask()
+
+    def __getstate__(self) -> dict[str, Any]:
+        # The program may have imported dask after it created this client, which dask pickles for a task.
+        wrap_imported_dask()
+        return vars(self)
 
     @classmethod
     def from_cluster_directory(cls, directory: str | os.PathLike[str], bucket: str, **options: Any) -> Self:
@@ -294,8 +300,9 @@ class Client:
     def _list_incomplete_levels(self, directory: str) -> list[str]:
         """Return the incomplete slides inside directory, if that is a Zarr image and the credential may list it."""
         try:
+            # A prefix must not be longer than the marker's key, which may have the maximum length.
             is_image = is_zarr(directory) or any(
-                key in self.list_keys(key) for key in (directory + "zarr.json", directory + ".zgroup")
+                key in self.list_keys(key[:-1]) for key in (directory + "zarr.json", directory + ".zgroup")
             )
             changes = list(self.list_slides(directory)) if is_image else []
         except RequestError as error:

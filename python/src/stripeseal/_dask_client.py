@@ -3,7 +3,6 @@
 A failed `compute()` raises, and `Future.cancel` returns, before the client has sent its message.
 """
 
-import asyncio
 import os
 import uuid
 from collections.abc import Callable
@@ -11,12 +10,9 @@ from dataclasses import dataclass
 from functools import partial
 from importlib import import_module
 from typing import Any
-from weakref import WeakKeyDictionary
 
-from stripeseal._dask_loop import get_running_loop, list_instances, run_in_loop
-
-# The last barrier of each stream to a scheduler: the stream's number of messages with it, and its FutureState.
-_barriers: WeakKeyDictionary[Any, tuple[int, Any]] = WeakKeyDictionary()
+from stripeseal._dask_loop import flush_messages, get_running_loop, list_instances, run_in_loop
+from stripeseal._dask_releases import wait_for_ended_clients
 
 
 @dataclass(eq=False)
@@ -30,8 +26,9 @@ class ClientGuard:
     def confirm_write(self, timeout: float) -> None:
         for client in self.clients:
             if client.status == "running":
-                function = partial(_flush_messages, client, timeout if self.is_wait_limited else None)
+                function = partial(flush_messages, client, timeout if self.is_wait_limited else None)
                 run_in_loop(client.loop.asyncio_loop, function, self.is_cancelled, timeout)
+        wait_for_ended_clients(self.is_cancelled, timeout)
 
 
 def list_clients(is_blocking: bool) -> list[Any]:
@@ -50,21 +47,3 @@ def list_clients(is_blocking: bool) -> list[Any]:
 def _is_inherited(client: Any) -> bool:
     """A fork has no thread for the loop of its parent's client. The ID of a client has 14 bits of its process ID."""
     return uuid.UUID(client.id[-36:]).clock_seq != os.getpid() % (1 << 14)
-
-
-async def _flush_messages(client: Any, timeout: float | None) -> None:
-    """The scheduler handles a stream in order, and reports an unknown key as cancelled."""
-    await asyncio.sleep(0)  # A client queues some messages through a further callback.
-    if (stream := client.scheduler_comm) is None or client.status != "running":
-        return
-    if stream not in _barriers or _barriers[stream][0] != stream.message_count:
-        key = f"stripeseal-barrier-{uuid.uuid4()}"
-        stream.send({"op": "report-key", "key": key, "client": client.id})
-        client.futures[key] = import_module("distributed.client").FutureState(key)
-        _barriers[stream] = stream.message_count, client.futures[key]
-    _, state = _barriers[stream]
-    try:
-        await state.wait(timeout)
-    finally:
-        if state.done():
-            client.futures.pop(state.key, None)

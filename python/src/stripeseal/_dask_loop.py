@@ -3,16 +3,21 @@
 import asyncio
 import threading
 import time
+import uuid
 from collections.abc import Awaitable, Callable
 from concurrent.futures import wait
+from importlib import import_module
 from typing import Any, TypeVar
-from weakref import WeakSet
+from weakref import WeakKeyDictionary, WeakSet
 
 from stripeseal._errors import CancelledWriteError, RefusedError
 
 Result = TypeVar("Result")
 
 POLL_INTERVAL_SECONDS = 0.1
+
+# The last barrier of each stream to a scheduler: the stream's number of messages with it, and its FutureState.
+_barriers: WeakKeyDictionary[Any, tuple[int, Any]] = WeakKeyDictionary()
 
 
 def list_instances(instances: WeakSet[Any]) -> list[Any]:
@@ -52,3 +57,25 @@ def run_in_loop(
         raise
     except Exception as error:
         raise RefusedError(f"the scheduler of dask.distributed has not confirmed the write: {error!r}") from error
+
+
+async def flush_messages(client: Any, timeout: float | None) -> bool:
+    """Return True once the scheduler has handled the client's messages, or False once their stream has ended.
+
+    The scheduler handles a stream in order, and reports an unknown key as cancelled.
+    """
+    await asyncio.sleep(0)  # A client queues some messages through a further callback.
+    if (stream := client.scheduler_comm) is None or stream.closed():
+        return False
+    if stream not in _barriers or _barriers[stream][0] != stream.message_count:
+        key = f"stripeseal-barrier-{uuid.uuid4()}"
+        stream.send({"op": "report-key", "key": key, "client": client.id})
+        client.futures[key] = import_module("distributed.client").FutureState(key)
+        _barriers[stream] = stream.message_count, client.futures[key]
+    _, state = _barriers[stream]
+    try:
+        await state.wait(timeout)
+    finally:
+        if state.done():
+            client.futures.pop(state.key, None)
+    return not stream.closed()

@@ -22,25 +22,22 @@ _CANCELLED_STATES = ("cancelled", "resumed")
 _CLOSED_STATUSES = ("closing", "closed", "failed")
 
 
+def is_distributed_imported() -> bool:
+    return hasattr(sys.modules.get("distributed"), "Worker") and is_version_supported("distributed")
+
+
 @contextmanager
 def guard_call(cancellation: Cancellation, *, is_blocking: bool) -> Iterator[None]:
     """Give the `cancellation` of an outermost call its WriteGuard. `is_blocking` is False in a coroutine."""
-    if not hasattr(sys.modules.get("distributed"), "Worker") or not is_version_supported("distributed"):
+    if not is_distributed_imported():
         yield
     elif found := _find_current_task():
         cancellation.guard = guard = _TaskGuard(cancellation, *found, is_blocking)
         with guard.watch_task():
             yield
     else:
-        if clients := list_clients(is_blocking):
-            cancellation.guard = ClientGuard(clients, lambda: cancellation.is_cancelled)
+        cancellation.guard = ClientGuard(list_clients(is_blocking), lambda: cancellation.is_cancelled)
         yield
-
-
-@contextmanager
-def guard_blocking_call() -> Iterator[Cancellation]:
-    with guard_call(cancellation := Cancellation(), is_blocking=True):
-        yield cancellation
 
 
 class _TaskGuard:

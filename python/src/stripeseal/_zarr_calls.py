@@ -2,17 +2,15 @@
 
 Zarr leaves a call's other tasks running after an error, a timeout or KeyboardInterrupt, and tells the store
 nothing. The wrappers of its entry points therefore put a Cancellation into a context variable, which those tasks
-inherit. Only StripesealStore reads it.
+inherit. Only this package's writes read it.
 """
 
 import asyncio
 import inspect
 import sys
 from collections.abc import AsyncIterator, Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, aclosing, contextmanager, suppress
-from contextvars import ContextVar, copy_context
-from functools import partial, wraps
+from contextlib import aclosing, contextmanager, suppress
+from functools import wraps
 from importlib import import_module
 from typing import Any
 
@@ -23,12 +21,10 @@ from zarr import AsyncArray, AsyncGroup
 from zarr.core.common import concurrent_map
 from zarr.core.sync import sync
 
+from stripeseal._calls import track_call, watch_caller, wrap_imported_dask
 from stripeseal._cancellation import Cancellation, cancel_on_exit
-from stripeseal._dask_task import guard_call
 from stripeseal._errors import CancelledWriteError
 from stripeseal._versions import check_version
-
-_call_cancellation: ContextVar[Cancellation] = ContextVar("call_cancellation")
 
 
 @contextmanager
@@ -37,7 +33,7 @@ def cancel_with_call() -> Iterator[Cancellation]:
     # This module imports dask itself, so only these modules show that the program uses it.
     for module_name in sys.modules.keys() & {"dask.array", "distributed"}:
         check_version(module_name.partition(".")[0])
-    with cancel_on_exit() as cancellation, _watch_caller(cancellation):
+    with cancel_on_exit() as cancellation, watch_caller(cancellation):
         if cancellation.is_cancelled:
             raise CancelledWriteError
         yield cancellation
@@ -63,25 +59,10 @@ def wrap_entry_points() -> None:
     # save_group and create_hierarchy start tasks themselves, also if a program holds them unwrapped.
     for module in (zarr.api.asynchronous, zarr.core.group):
         vars(module)["asyncio"] = _TrackedAsyncio()
-    wrap_dask_scheduler()
-
-
-def wrap_dask_scheduler() -> None:
-    """Make a computation on dask's threads one call, if dask is installed."""
     # The import also fails for a malformed configuration of dask, which must not stop a program that uses no dask.
     with suppress(Exception):
-        module = import_module("dask.threaded")
-        vars(module)["get_async"] = _wrap_function(partial(_run_dask_tasks, module.get_async))
-
-
-def _run_dask_tasks(get_async: Callable[..., Any], submit: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
-    """Pass the caller's context to each task. Only the default pool of a recent dask does that itself."""
-
-    def submit_task(*task: Any) -> Any:
-        return submit(copy_context().run, *task)
-
-    is_thread_pool = isinstance(getattr(submit, "__self__", None), ThreadPoolExecutor)
-    return get_async(submit_task if is_thread_pool else submit, *args, **kwargs)
+        import_module("dask.threaded")
+    wrap_imported_dask()
 
 
 class _TrackedAsyncio:
@@ -91,7 +72,7 @@ class _TrackedAsyncio:
         return getattr(asyncio, name)
 
     async def gather(self, *awaitables: Any, **options: Any) -> Any:
-        with _track_call(Cancellation()):
+        with track_call(Cancellation()):
             return await asyncio.gather(*awaitables, **options)
 
 
@@ -106,12 +87,12 @@ def _list_async_functions(owner: object) -> dict[str, Callable[..., Any]]:
 def _wrap_function(function: Callable[..., Any]) -> Callable[..., Any]:
     @wraps(function)
     def call_function(*args: Any, **kwargs: Any) -> Any:
-        with _track_call(Cancellation(), is_blocking=True):
+        with track_call(Cancellation(), is_blocking=True):
             return function(*args, **kwargs)
 
     @wraps(function)
     async def await_function(*args: Any, **kwargs: Any) -> Any:
-        with _track_call(Cancellation()):
+        with track_call(Cancellation()):
             return await function(*args, **kwargs)
 
     @wraps(function)
@@ -120,7 +101,7 @@ def _wrap_function(function: Callable[..., Any]) -> Callable[..., Any]:
         async with aclosing(function(*args, **kwargs)) as items:
             while True:
                 # The consumer shares this context, so the variable must not be set during a yield.
-                with _track_call(cancellation):
+                with track_call(cancellation):
                     item = await anext(items, end)
                 if item is end:
                     return
@@ -129,23 +110,3 @@ def _wrap_function(function: Callable[..., Any]) -> Callable[..., Any]:
     if inspect.isasyncgenfunction(function):
         return iterate_function
     return await_function if inspect.iscoroutinefunction(function) else call_function
-
-
-def _watch_caller(cancellation: Cancellation, is_blocking: bool = False) -> AbstractContextManager[None]:
-    parent = _call_cancellation.get(None)
-    return cancellation.watch_parent(parent) if parent else guard_call(cancellation, is_blocking=is_blocking)
-
-
-@contextmanager
-def _track_call(cancellation: Cancellation, is_blocking: bool = False) -> Iterator[None]:
-    with _watch_caller(cancellation, is_blocking):
-        token = _call_cancellation.set(cancellation)
-        try:
-            yield
-        except BaseException:
-            cancellation.cancel()
-            raise
-        finally:
-            # The garbage collector closes an unfinished coroutine in another context.
-            with suppress(ValueError):
-                _call_cancellation.reset(token)
