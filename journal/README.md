@@ -578,13 +578,16 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 ### python
 
+- [`require_complete` made one more request for each slide](bugs/python/completion-check-reads-each-slide.md)
 - [A released dask task failed on other Zarr stores](bugs/python/dask-reschedule-replaces-errors.md)
 - [Tasks of dask.distributed ran out of open files, and each waited for the same paused node](bugs/python/dask-tasks-share-no-connections.md)
 - [After Ctrl-C, dask's threads replaced the chunks of a later write](bugs/python/dask-threads-outlive-interrupt.md)
+- [A thread of a failed dask computation replaced a later write, with `Client.put` or an executor as scheduler](bugs/python/dask-threads-with-client-or-executor.md)
 - [After an error, the workers of dask.distributed replaced the chunks of a later write](bugs/python/dask-workers-outlive-error.md)
 - [A dataset kept an outdated rank, and ranks got too few tiles or the same ones](bugs/python/dataset-keeps-outdated-rank.md)
 - [A Zarr shard that was deleted during a read gave fill values beside its old chunks](bugs/python/deleted-zarr-shard-reads-as-fill-value.md)
 - [An epoch without batches never ended](bugs/python/empty-epoch-never-ends.md)
+- [The example job skipped an image for good while its labels were written](bugs/python/example-skips-image-with-labels.md)
 - [The example job stopped permanently at a valid OME-Zarr store](bugs/python/example-stops-at-ome-zarr.md)
 - [A Zarr assignment that had raised undid a later write](bugs/python/failed-zarr-call-keeps-writing.md)
 - [A child that was forked just after a batch call hung](bugs/python/fork-inherits-openssl-lock.md)
@@ -626,6 +629,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Python's `upload` rejected NumPy bytes, and a bad tile hid an unknown outcome](bugs/python/python-upload-input-errors.md)
 - [Python upload set no Content-Type above 4 MiB](bugs/python/python-upload-omits-content-type.md)
 - [A request body had only 3 s to be sent](bugs/python/python-upload-send-timeout.md)
+- [A task of a closed or disconnected dask client replaced a later write](bugs/python/task-of-ended-dask-client-overwrites.md)
 - [A dask task that another task had withdrawn replaced that task's later put](bugs/python/task-withdraws-dask-task.md)
 - [A worker held over three times buffer_size](bugs/python/torch-buffer-exceeds-bound.md)
 - [A chained dataset repeated and omitted tiles](bugs/python/torch-chained-dataset-uses-stale-epoch.md)

@@ -9,6 +9,7 @@
 - **Failed on the way.** Recording only while the status was `running` missed a `release()` directly before `close()`, which sets the status from the caller's thread. `shutdown` recorded its keys again after they were confirmed.
 - **Rejected.** Asking about every closed client at the next write: that fails ordinary writes after a remote cluster is torn down, and needs the client object.
 - **Cost.** One barrier for each group of released unfinished tasks, also in a program that only reads. After a scheduler's host dies with unfinished tasks, writes wait up to 60 s from the end of the connection.
+  That includes a cluster that is closed before a client which knows only its address and holds unfinished futures, if its host then drops packets: the scheduler sends no last message.
 - **Tests.** `python/tests/test_dask_ended_client.py`. The tester's script passes in both cases.
 - **Not covered.** A proxy that keeps the old connection open while the scheduler is unreachable for over 60 s: waiting without a limit would refuse every write for good after a scheduler's host has died.
   A program that imports dask after its last `Client` was created, pickled or used for a write, because nothing is wrapped by then.

@@ -141,7 +141,8 @@ def _wrap_stream_end(method: Callable[..., Any]) -> Callable[..., Any]:
     async def await_method(client: Any, *args: Any, **kwargs: Any) -> Any:
         if client.status == "running":
             client.status = "closing"  # As `method` would, before its first await.
-        if client.status != "closed" and client.scheduler is not None:
+        # A client that is still reconnecting has no stream, and the end of its last one is recorded.
+        if client.status != "closed" and client.scheduler_comm is not None:
             await _release_unfinished_keys(client)
             if client.status == "closing" and client.id not in _unconfirmed:
                 _confirmed_clients.add(client)
