@@ -30,6 +30,9 @@ A fixer, a model, ran each case on c9ba4a74 as separate processes. Paths are und
 | K26: answers for a deleted bucket | [Fixed](cluster/stale-client-misses-bucket-deletion.md) | It has no case. `TestStaleClientLearnsOfTheDeletionOfABucket` passes. |
 | O5: Python does not verify large objects | [Fixed](python/python-does-not-verify-large-objects.md) | It has no case. Its test was not rerun here. |
 
+`TestSDKRetryOfEachKindOfWriteGetsItsFirstResponse` failed once in CI, at 09aae996. The load was not the cause: that commit fails 3 of 3 runs with the same messages, because it refused a second call beside an idle connection.
+The present code passed 28 of 28 on one core at the lowest priority, 16 of them with four clusters at once.
+
 ## O30 and O33
 
 Five local nodes with `--volatile-writes` ran for five minutes under ten boto3 callers. All nodes were stalled for 15 s ten times, and killed nine times, in seven of those with two nodes stale. The run did not damage journals, as the one of O33 had.

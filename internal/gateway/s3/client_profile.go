@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
 	"strconv"
@@ -35,6 +36,12 @@ var libraryProfile = retryProfile{product: "library", maxAttemptCount: 11, needs
 
 // resettingProxyHeader is set by a proxy that has one connection for each caller's, and ends it with a reset.
 const resettingProxyHeader = "x-stripeseal-closes-by-reset"
+
+// hasLowerCaseNames detects HAProxy, which resets its idle connections, and by default shows itself in no other way.
+// The CRT client itself sends "host".
+func (p *retryProfile) hasLowerCaseNames(rawHeaders []byte) bool {
+	return bytes.Contains(rawHeaders, []byte("host: ")) && (p.isUnknown || bytes.Contains(rawHeaders, []byte("user-agent: ")))
+}
 
 // newResponse returns the record for a response to such a client.
 func (p *retryProfile) newResponse(isProxied, isProxyResetting bool) *loggedResponse {

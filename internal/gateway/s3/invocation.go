@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"bytes"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -69,8 +68,7 @@ func (r *request) identifyWrite() error {
 	} else {
 		current.fallbackID = r.deriveInvocationID(sdkID, "")
 	}
-	// HAProxy resets its idle connections, and shows itself by default only by the lower case of header names.
-	hasLowerCase := bytes.Contains(r.exchange.Request.Header.RawHeaders(), []byte("host: "))
+	hasLowerCase := profile.hasLowerCaseNames(r.exchange.Request.Header.RawHeaders())
 	isProxyResetting := r.Headers.Has(resettingProxyHeader)
 	response := profile.newResponse(isProxied || profile.isUnknown && hasLowerCase, isProxyResetting)
 	response.socket, response.hasProxy = &r.connection.socket, isProxied

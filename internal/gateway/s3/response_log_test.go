@@ -68,3 +68,9 @@ func TestResponseFileOfVersion2IsRead(t *testing.T) {
 	checkEqual(t, "settled age of a delivered response", log.stopped.getState(7).SettledAge, deliveredAge)
 	checkEqual(t, "state of a lost response", log.stopped.getState(8), protocol.ResponseState{})
 }
+
+func TestCRTClientIsNotTakenForAProxy(t *testing.T) {
+	profile := findRetryProfile("aws-cli/2.34.24 CRTS3NativeClient/0.1.x", "", "", false)
+	checkEqual(t, "its own names are in lower case", profile.hasLowerCaseNames([]byte("host: a\r\nUser-Agent: b\r\n")), false)
+	checkEqual(t, "HAProxy's names are in lower case", profile.hasLowerCaseNames([]byte("host: a\r\nuser-agent: b\r\n")), true)
+}

@@ -5,6 +5,7 @@
   Without B, it was refused.
 - **Cause.** The refusals were counted for a request's digest, not for a caller. Each earlier patch added to that count, but any number of other callers can use up any count.
 - **Fix.** One rule: a request is no retry of a probably lost response once *its own connection* has been refused as often as that caller had attempts left. Other callers cannot add to that, and nothing has to be summed.
+  The first version took a lower-case `host` for HAProxy, but the CRT client sends that itself, and so kept the shared count (`TestCRTClientIsNotTakenForAProxy`).
 - **Tests.** `TestRetriesOfEqualCallsUndoNoLaterWrite`, and `check_equal_call` in `check_retries.py`. Both fail on d058243f.
 
 ## The property test
@@ -57,5 +58,5 @@ The checker imitates a lost response by reading it, and then resetting the conne
 | The retry during a gateway's stop, and all three violations in two runs of the fix | Each first attempt went to a stopping gateway. Its response has `Connection: close`, so the checker's HTTP client had closed in order before the reset. |
 | The 404 for an applied self-copy, and rclone's second put | Each began while packets were dropped. A dropped reset leaves an idle connection that has acknowledged the response. No packets were captured, so this is inferred. |
 
-A copy of the checker drops no resets, and imitates no loss of a final response ([patch](../../measurements/history-checker-resets.patch)). Three runs of two minutes with it had no violation.
+A copy of the checker drops no resets, and imitates no loss of a final response ([patch](../../measurements/history-checker-resets.patch)). Four runs of two minutes with it had no violation, the last with partitions and pauses too.
 A real caller gets there only if it gives up between its kernel's acknowledgement and its own read. The manual lists that.
