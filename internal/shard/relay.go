@@ -86,10 +86,11 @@ func (s *Service) findReachableLeader(shard clustermap.ShardID) *clustermap.Node
 }
 
 // waitForReachableLeader repeats findReachableLeader, while this node has a replica that does not lead.
+// One in a minority hears of no leader, so the sender must ask the next at once.
 func (s *Service) waitForReachableLeader(shard clustermap.ShardID) *clustermap.Node {
 	for deadline := s.Scheduler.Now() + maxLeaderWait; ; sched.Sleep(s.Scheduler, leaderPollInterval) {
 		node, hosted := s.findReachableLeader(shard), s.findReplica(shard)
-		if node != nil || hosted == nil || hosted.leader.Load() != nil || s.Scheduler.Now() >= deadline {
+		if node != nil || hosted == nil || hosted.leader.Load() != nil || s.Scheduler.Now() >= deadline || hosted.raft.GetStatus().IsInMinority {
 			return node
 		}
 	}

@@ -110,6 +110,8 @@ type Confirmation interface {
 type Status struct {
 	// Leader is the node that is believed to lead, or 0.
 	Leader clustermap.NodeID
+	// IsInMinority means that the replica does not lead, and reaches no quorum of the voters.
+	IsInMinority bool
 	// Voters is the nodes of the current voters, in ascending order.
 	Voters []clustermap.NodeID
 	// HealthyVoterCount counts the voters that are reachable and caught up.

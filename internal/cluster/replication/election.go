@@ -58,7 +58,7 @@ type electionState struct {
 	failedCount  int
 	// abstainTick is the tick until which the replica does not campaign.
 	abstainTick int64
-	// holdTick is the tick until which the replica keeps a leadership that was transferred to it, if it can serve.
+	// holdTick is the tick until which the replica keeps a new leadership, if it can serve.
 	holdTick int64
 	// commitNoticeTick is when the replica last sent a kindCommitNotice.
 	commitNoticeTick int64

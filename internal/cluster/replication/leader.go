@@ -69,6 +69,10 @@ func (r *replica) beginLeadership() {
 	for index := range r.leader.recentCommits {
 		r.leader.recentCommits[index] = r.commit
 	}
+	// A demoted node is a worse leader than a second change.
+	if !r.host.config.Maps.GetMap().IsDemoted(r.host.config.NodeID) {
+		r.election.holdTick = r.host.tick.Load() + leadershipHoldTicks
+	}
 	r.updateFollowers()
 	r.leadingTerm.Store(r.term)
 	r.host.pollSignal.Notify()

@@ -21,7 +21,8 @@ const (
 	// returnDelayTicks follows a timeout of a peer that has not restarted. Its cause often recurs, and each
 	// leadership that the peer has regained by then stalls its requests again.
 	returnDelayTicks = 50
-	// leadershipHoldTicks follows a transfer. While nodes fail, two of them can each take the other for the better leader.
+	// leadershipHoldTicks starts each leadership. The writes that have waited for it would be sent twice more after another
+	// change, and while nodes fail, two of them can each take the other for the better leader.
 	leadershipHoldTicks = 20
 )
 

@@ -273,7 +273,6 @@ func (r *replica) handleMessage(m *message) {
 		r.stepRaft(m.convertToRaft(raftpb.MsgPreVoteResp))
 	case kindTimeoutNow:
 		if r.canCampaign() {
-			r.election.holdTick = r.host.tick.Load() + leadershipHoldTicks
 			r.stepRaft(m.convertToRaft(raftpb.MsgTimeoutNow))
 			r.scheduleCampaign(r.getRetryDelay())
 		}
@@ -352,6 +351,7 @@ func (r *replica) GetStatus() Status {
 		// A request has reached a follower, perhaps because the leader has failed.
 		r.suspectLeader()
 		r.host.noteActivity()
+		status.IsInMinority = !r.table.Load().hasLiveQuorum()
 		return status
 	}
 	table := r.table.Load()

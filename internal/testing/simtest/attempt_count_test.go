@@ -130,7 +130,7 @@ func TestStallsDoNotMultiplyAttempts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runSeeds(t, 1, 2, func(t *testing.T, seed uint64) {
+			runSeed := func(t *testing.T, seed uint64) {
 				runTrial(t, simcluster.Options{Seed: seed, NodeCount: nodeCount, ShardCount: 4 * nodeCount}, func(r *trial) {
 					r.Network.SetBaseLatency(roundTripTime / 2)
 					counts := r.countAttempts(func(isEnded *bool) { test.inject(r, isEnded) })
@@ -142,7 +142,14 @@ func TestStallsDoNotMultiplyAttempts(t *testing.T) {
 					}
 					r.checkHistory()
 				})
-			})
+			}
+			runSeeds(t, 1, 2, runSeed)
+			// Only failovers make the counts vary much.
+			if test.maxFailedCount > 0 {
+				for _, seed := range []uint64{7, 15, 20} {
+					runSeedSubtest(t, seed, func(t *testing.T) { runSeed(t, seed) })
+				}
+			}
 		})
 	}
 }
