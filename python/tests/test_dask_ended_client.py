@@ -8,6 +8,7 @@ import weakref
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
+from unittest import mock
 
 import dask.config
 import numpy as np
@@ -133,26 +134,30 @@ def test_reconnected_client_releases_the_tasks_of_its_old_stream(client: Client,
     old_link.set()
 
 
+def check_write_asks_no_scheduler(client: Client, proxy: SchedulerProxy) -> None:
+    proxy.is_link_up.clear()
+    with mock.patch("stripeseal._dask_releases._is_client_removed") as ask_scheduler:
+        client.put("key", b"content")
+    ask_scheduler.assert_not_called()
+
+
 @pytest.mark.parametrize("method", ["close", "shutdown"])
-def test_write_after_normal_close_needs_no_scheduler(
-    client: Client, short_timeout_client: Client, proxy: SchedulerProxy, method: str
-) -> None:
-    with DaskClient(proxy.address) as dask_client:
+def test_write_after_normal_close_needs_no_scheduler(client: Client, proxy: SchedulerProxy, method: str) -> None:
+    with mock.patch("stripeseal._dask_releases._CLOSE_TIMEOUT", 30), DaskClient(proxy.address) as dask_client:
         future = submit_write(dask_client, create_array(client))
         getattr(dask_client, method)()
     if method == "shutdown":
         proxy.dask_cluster.scheduler_comm = None  # The cluster would wait 30 s for its scheduler.
     assert future.cancelled()
-    proxy.is_link_up.clear()
-    short_timeout_client.put("key", b"second")
+    check_write_asks_no_scheduler(client, proxy)
 
 
-def test_client_without_unfinished_tasks_delays_no_write(short_timeout_client: Client, proxy: SchedulerProxy) -> None:
+def test_client_without_unfinished_tasks_delays_no_write(client: Client, proxy: SchedulerProxy) -> None:
     with DaskClient(proxy.address) as dask_client:
         future = dask_client.submit(int)
         assert future.result(60) == 0
         proxy.is_link_up.clear()
-    short_timeout_client.put("key", b"second")
+    check_write_asks_no_scheduler(client, proxy)
 
 
 @pytest.mark.parametrize("is_refused", [False, True])
@@ -162,10 +167,11 @@ def test_write_does_not_wait_for_a_scheduler_that_is_gone(
     dask_client = DaskClient(proxy.address)
     future = submit_write(dask_client, create_array(client))
     proxy.is_link_up.clear()
-    with dask.config.set({} if is_refused else {"distributed.comm.timeouts.tcp": "1ms"}):
+    with dask.config.set({"distributed.comm.timeouts.tcp": "1h" if is_refused else "1ms"}):
         dask_client.close()
     assert future.cancelled()
     if is_refused:
         proxy.shutdown()
         proxy.server_close()
+    short_timeout_client._transport.retry_timeout = 10
     short_timeout_client.put("key", b"second")
