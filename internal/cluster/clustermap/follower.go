@@ -130,6 +130,12 @@ type Follower struct {
 	Failover *Failover `json:"failover,omitempty"`
 }
 
+// GetDestinationDirectory converts the name of a directory in the source.
+func (f *Follower) GetDestinationDirectory(directory string) string {
+	_, sourcePrefix, _ := strings.Cut(f.Source, "/")
+	return f.Prefix + strings.TrimPrefix(directory, sourcePrefix)
+}
+
 // FollowerProgress is the part of a Follower that its process sets.
 type FollowerProgress struct {
 	// Cursor is that of the source's change feed. All changes before it have been copied.

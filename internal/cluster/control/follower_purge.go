@@ -2,6 +2,7 @@ package control
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -14,7 +15,7 @@ import (
 // followerPurgeTimeout is that of the erasure of a replica.
 const followerPurgeTimeout = 10 * time.Minute
 
-// followerPurge lists the incomplete slides of Bucket that start with one of Prefixes. If it has none, it removes
+// followerPurge lists the stored directories of Bucket that start with one of Prefixes. If it has none, it removes
 // those in Slides, and erases all earlier records.
 type followerPurge struct {
 	Bucket   string   `json:"bucket"`
@@ -49,12 +50,12 @@ func (l *leader) purgeFollowers(request *followerPurge) (result followerPurgeRes
 		err = l.group.replica.ConfirmLeadership(l.term).Wait()
 		return followerPurgeResult{Slides: l.group.getFollowers().listSlides(request.Bucket, request.Prefixes)}, err
 	}
-	for isChanged := true; isChanged && err == nil; {
-		err = l.commit(func(*state) (command, error) {
-			change := l.group.getFollowers().planSlideRemoval(request.Bucket, request.Slides)
-			isChanged = change != nil
-			return command{Followers: change}, nil
-		})
+	for _, record := range l.group.getFollowers() {
+		if record.Bucket == request.Bucket && err == nil {
+			err = l.commit(func(*state) (command, error) {
+				return command{Followers: l.group.getFollowers().planSlideRemoval(record.ID, request)}, nil
+			})
+		}
 	}
 	if err != nil {
 		return result, err
@@ -63,32 +64,51 @@ func (l *leader) purgeFollowers(request *followerPurge) (result followerPurgeRes
 	return result, l.group.replica.ConfirmLeadership(l.term).Wait()
 }
 
+// removeDirectories returns the progress of r without the entries whose directories isRemoved accepts, by their names in the destination.
+func (r *followerRecord) removeDirectories(isRemoved func(directory string) bool) clustermap.FollowerProgress {
+	progress := r.Progress
+	progress.IncompleteSlides = slices.DeleteFunc(slices.Clone(progress.IncompleteSlides), func(incomplete clustermap.IncompleteSlide) bool {
+		return isRemoved(incomplete.Slide)
+	})
+	progress.ProtectedDirectories = slices.DeleteFunc(slices.Clone(progress.ProtectedDirectories), func(directory string) bool {
+		return isRemoved(r.GetDestinationDirectory(directory))
+	})
+	progress.DeleteScans = slices.DeleteFunc(slices.Clone(progress.DeleteScans), func(scan clustermap.DeleteScan) bool {
+		return isRemoved(r.GetDestinationDirectory(scan.Prefix))
+	})
+	return progress
+}
+
 func (t followerTable) listSlides(bucket string, prefixes []string) []string {
 	isListed := map[string]bool{}
 	for _, record := range t {
-		for _, incomplete := range record.Progress.IncompleteSlides {
-			if record.Bucket == bucket && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(incomplete.Slide, prefix) }) {
-				isListed[incomplete.Slide] = true
+		record.removeDirectories(func(directory string) bool {
+			// The follower's own prefix is stored anyway, and its scan may have been confirmed.
+			if record.Bucket == bucket && directory != record.Prefix && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(directory, prefix) }) {
+				isListed[directory] = true
 			}
-		}
+			return false
+		})
 	}
 	return slices.Sorted(maps.Keys(isListed))
 }
 
-// planSlideRemoval changes one record of bucket that has one of slides, which are sorted. It returns nil if none has.
-func (t followerTable) planSlideRemoval(bucket string, slides []string) *followerChange {
-	isRemoved := func(incomplete clustermap.IncompleteSlide) bool {
-		_, isFound := slices.BinarySearch(slides, incomplete.Slide)
+// planSlideRemoval returns the change of the record with id, or nil. The Slides of request are sorted.
+func (t followerTable) planSlideRemoval(id uint32, request *followerPurge) *followerChange {
+	index := slices.IndexFunc(t, func(record followerRecord) bool { return record.ID == id && record.Bucket == request.Bucket })
+	if index < 0 {
+		return nil
+	}
+	record := t[index]
+	record.Progress = record.removeDirectories(func(directory string) bool {
+		_, isFound := slices.BinarySearch(request.Slides, directory)
 		return isFound
+	})
+	if record.Progress.Error != "" {
+		record.Progress.Error = "a purge has erased the text of the last error, which may name a tile"
 	}
-	for _, record := range t {
-		if progress := &record.Progress; record.Bucket == bucket && slices.ContainsFunc(progress.IncompleteSlides, isRemoved) {
-			progress.IncompleteSlides = slices.DeleteFunc(slices.Clone(progress.IncompleteSlides), isRemoved)
-			if progress.Error != "" {
-				progress.Error = "a purge has erased the text of the last error, which may name a tile"
-			}
-			return &followerChange{Saved: &record}
-		}
+	if reflect.DeepEqual(record, t[index]) {
+		return nil
 	}
-	return nil
+	return &followerChange{Saved: &record}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -70,9 +69,8 @@ func (b *Backup) addFollower(follower *clustermap.Follower) {
 	for _, incomplete := range progress.IncompleteSlides {
 		b.IncompleteSlides = append(b.IncompleteSlides, incomplete.Slide)
 	}
-	_, sourcePrefix, _ := strings.Cut(follower.Source, "/")
 	for _, directory := range progress.ProtectedDirectories {
-		b.ProtectedDirectories = append(b.ProtectedDirectories, follower.Prefix+strings.TrimPrefix(directory, sourcePrefix))
+		b.ProtectedDirectories = append(b.ProtectedDirectories, follower.GetDestinationDirectory(directory))
 	}
 	b.HasUnlistedSlides = b.HasUnlistedSlides || !progress.HasUnlistedSlidesUntil.IsZero()
 	b.HasOtherError = b.HasOtherError || progress.HasOtherError

@@ -3,7 +3,9 @@ package simtest
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +57,8 @@ func TestPurgeErasesTheNamesThatAFollowerHasStored(t *testing.T) {
 		for _, slide := range []string{forgotten, stored} {
 			request.Follower.Sequence++
 			request.Follower.Progress.IncompleteSlides = []clustermap.IncompleteSlide{{Slide: slide}, {Slide: live}}
+			request.Follower.Progress.ProtectedDirectories = []string{live, slide + "protected/"}
+			request.Follower.Progress.DeleteScans = []clustermap.DeleteScan{{Prefix: slide + "scanned/"}, {Prefix: live}}
 			r.Require(getError(owner.UpdateFollower(background, request)))
 		}
 		if r.Sleep(5 * time.Second); len(r.listMachinesWithText(forgotten)) == 0 {
@@ -67,8 +71,11 @@ func TestPurgeErasesTheNamesThatAFollowerHasStored(t *testing.T) {
 		if compactionCount < clustermap.VoterCount {
 			r.Fatalf("the control group's state had %d compactions, expected one on each replica", compactionCount)
 		}
-		if slides := r.GetStatus().Backups[0].IncompleteSlides; !slices.Equal(slides, []string{live}) {
-			r.Fatalf("the incomplete slides are %q, expected only %q", slides, live)
+		request.IsClaim = true
+		record, err := owner.UpdateFollower(background, request)
+		r.Require(err)
+		if text := fmt.Sprintf("%+v", record.Progress); strings.Contains(text, "patient-") || strings.Count(text, live) != 3 {
+			r.Fatalf("the follower's progress is %s, expected only %q in each of its three lists", text, live)
 		}
 	})
 }
