@@ -31,6 +31,7 @@ type changesCommand struct {
 	CursorFile  string         `type:"path" placeholder:"FILE" help:"Continue from the cursor in FILE, if that exists, and save the cursor there once the output is written, or the reader of its pipe has read on."`
 	IsJSON      bool           `name:"json" help:"Print one JSON object on each line."`
 
+	output *os.File
 	// unconfirmed describes the lines that the reader of a pipe has read, but may not have processed.
 	unconfirmed unconfirmedLines
 }
@@ -41,9 +42,13 @@ type unconfirmedLines struct {
 	cursor    string
 	lastLine  []byte
 	printedAt time.Time
+	// slide is that of lastLine. isOutdated means that --event has left out a later change of it.
+	slide      string
+	isOutdated bool
 }
 
 func (c *changesCommand) Run(ctx context.Context) error {
+	c.output = os.Stdout
 	cursor, err := c.loadCursor()
 	if err != nil {
 		return err
@@ -131,36 +136,39 @@ func (c *changesCommand) printPage(ctx context.Context, page client.ChangePage) 
 	if err := c.saveCursor(page.StartCursor); err != nil {
 		return err
 	}
-	output, lastLineStart := &bytes.Buffer{}, 0
+	output, lastLineStart, last := &bytes.Buffer{}, 0, c.unconfirmed
 	for _, change := range page.Changes {
 		isSelected, event := len(c.Events) == 0 || slices.Contains(c.Events, change.Event), string(change.Event)
 		if change.IsPurge {
 			isSelected, event = isSelected || slices.Contains(c.Events, client.EventDeleted), "purged"
 		}
 		if !isSelected {
+			last.isOutdated = last.isOutdated || change.Slide == last.slide || change.IsPurge && strings.HasPrefix(last.slide, change.Slide)
 			continue
 		}
+		last.slide, last.isOutdated = change.Slide, false
 		if lastLineStart = output.Len(); !c.IsJSON {
 			fmt.Fprintf(output, "%s  %-9s  %s\n", change.Time.Format(auditTimeLayout), event, formatText(change.Slide))
 		} else if err := printJSON(output, "", change); err != nil {
 			return err
 		}
 	}
-	if _, err := os.Stdout.Write(output.Bytes()); err != nil || c.CursorFile == "" {
+	if _, err := c.output.Write(output.Bytes()); err != nil || c.CursorFile == "" {
 		return err
 	}
 	switch {
-	case output.Len() > 0 && isObservablePipe(os.Stdout):
-		if err := waitUntilPipeIsRead(ctx, os.Stdout); err != nil {
+	case output.Len() > 0 && isObservablePipe(c.output):
+		if err := waitUntilPipeIsRead(ctx, c.output); err != nil {
 			return err
 		}
 		confirmed := c.unconfirmed.cursor
-		c.unconfirmed = unconfirmedLines{page.Cursor, output.Bytes()[lastLineStart:], time.Now()}
+		c.unconfirmed = unconfirmedLines{page.Cursor, output.Bytes()[lastLineStart:], time.Now(), last.slide, last.isOutdated}
 		return c.saveCursor(confirmed)
 	case c.unconfirmed.cursor == "":
 		return c.saveCursor(page.Cursor)
 	}
-	if c.unconfirmed.cursor = page.Cursor; time.Since(c.unconfirmed.printedAt) > maxUnconfirmedTime {
+	// The repeat of an outdated line would report a state that has ended, so the cursor then waits for another line.
+	if c.unconfirmed.cursor, c.unconfirmed.isOutdated = page.Cursor, last.isOutdated; !last.isOutdated && time.Since(c.unconfirmed.printedAt) > maxUnconfirmedTime {
 		return c.confirmLines(ctx)
 	}
 	return nil
@@ -172,10 +180,10 @@ func (c *changesCommand) confirmLines(ctx context.Context) error {
 	if c.unconfirmed = (unconfirmedLines{}); lines.cursor == "" {
 		return nil
 	}
-	if _, err := os.Stdout.Write(lines.lastLine); err != nil {
+	if _, err := c.output.Write(lines.lastLine); err != nil {
 		return err
 	}
-	if err := waitUntilPipeIsRead(ctx, os.Stdout); err != nil {
+	if err := waitUntilPipeIsRead(ctx, c.output); err != nil {
 		return err
 	}
 	return c.saveCursor(lines.cursor)

@@ -83,6 +83,9 @@ func TestBusyFeedRefusesOnlyTheReadersThatCatchUp(t *testing.T) {
 		if page, err := m.client.ReadChanges(protocol.WithSmallPage(context.Background()), simcluster.Bucket, options); err != nil || len(page.Changes) != 1 || page.HasMore {
 			m.Fatalf("the query of one slide has the page %+v and error %v, expected only that slide", page, err)
 		}
+		if page, err := m.client.ReadChanges(context.Background(), simcluster.Bucket, client.ChangeOptions{Cursor: start, Prefix: "last/", IsSynced: true}); err != nil || len(page.Changes) != 1 {
+			m.Fatalf("the reader with a prefix has the page %+v and error %v, expected the last slide", page, err)
+		}
 		if slides, _, err := m.readFeed(end, false); err != nil || !slices.Equal(slides, []string{"last/"}) {
 			m.Fatalf("the read near the end has the slides %q and error %v, expected the last one", slides, err)
 		}

@@ -291,7 +291,6 @@ Nobody attacked the fixes of the last finds: the failback's revocations, the att
 - A restore reported 93 retained tiles of 35b706de as `unknown` after a salvage. It was [repeated and fixed](restore/retained-tiles-fail-their-trailers.md) later.
 - After the loss of all SSDs of a shard, 24 unchanged tiles were lost. They were probably still staged, which could not be verified: four reruns of that script on processes, with 0 to 1,400 bytes of metadata, lost none of 6,000 unchanged tiles.
   The script also counts a tile whose put got 503, as 1,163 and 4,736 puts of other tiles did in two reruns. With the loss just after the puts, it lost 1,155 tiles, of which 112 were on no capacity disk yet.
-- A copied hold denied the follower's copies after a forced recovery of the backup.
 - A tile under two holds was still restorable after a restart of all nodes, where it was not without one. That is no bug: a cold start sets the verified time back, which only delays an expiry.
   In the simulation, a restart 104 s after the last save kept the versions of a released hold for 135 s, not 31 s.
 
@@ -302,8 +301,6 @@ Nobody attacked the fixes of the last finds: the failback's revocations, the att
 
 **From reading:**
 
-- A feed reader with a prefix can share the slot of those that catch up. With `changes --event`, the hourly repeat can print a stale line. A socket as its output gets no protection of the cursor.
-- A reader that compares only names keeps the old keys of a slide that an outage has folded into `purged`, and that was then written again.
 - The limits of concurrent restores, prefix deletes and JSON calls on a node are estimates.
 
 **Not run:** wrong clocks on processes, Lightning by a tester, the CRT client, `haproxy.cfg` with lost responses, the rotation of secrets, and restores over an audit log of gigabytes.

@@ -11,7 +11,9 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | A second failover enables a revoked credential | Fixed | [second-failover-enables-revoked-credential](backup/second-failover-enables-revoked-credential.md), [revocation-after-failback-is-permanent](backup/revocation-after-failback-is-permanent.md) | Passes |
 | Deleted tiles return | Fixed | [follower-restores-deleted-tiles](backup/follower-restores-deleted-tiles.md) | Passes. The set-up of `partition_restores_deleted_tiles` waits for a copy that no longer happens. A copy that waits for the partition's own tiles instead fails on 35b706de, and passes. |
 | `complete_until` passes stale or unreadable tiles; O14 | Fixed | [complete-until-passes-unfinished-work](backup/complete-until-passes-unfinished-work.md), [unread-release-drops-deletes](backup/unread-release-drops-deletes.md) | Passes |
-| O4: a renamed tile has neither name | Fixed for partitions, failed copies and two renames. Three renames within one round stay open: each further wait covers only one more. | [renamed-tile-missing-under-both-names](backup/renamed-tile-missing-under-both-names.md) | None; `TestFollow/rename-fails` and `/rename-twice` |
+| O4: a renamed tile has neither name | Fixed for any number of renames within four intervals. Endless ones cannot be told from temporary files, by proof. A name between the bounds of over 16 deletes is not noticed. | [renamed-tile-missing-under-both-names](backup/renamed-tile-missing-under-both-names.md) | None; `TestFollow/rename-fails` and `/renames` |
+| Held tiles that a rule has expired never arrive | Fixed | [held-tiles-expire-before-their-hold](backup/held-tiles-expire-before-their-hold.md) | The tester's script passes |
+| A copied hold denies copies after a recovery | Fixed | [copied-hold-denies-its-own-tiles](backup/copied-hold-denies-its-own-tiles.md) | None; `TestFollow/held-older` |
 | A copied retention or a quota stops the backup | Fixed | [retention-precedes-earlier-changes](backup/retention-precedes-earlier-changes.md), [quota-stops-backup](backup/quota-stops-backup.md) | Passes |
 | Zarr's grace time stops the backup | Fixed without a lock. With one, or without `admin`, proved impossible. | [late-zarr-metadata-stops-backup](backup/late-zarr-metadata-stops-backup.md) | Passes |
 | An import fails on a multipart object under a retention | Fixed | [import-fails-on-multipart-under-retention](transfer/import-fails-on-multipart-under-retention.md) | Passes |
@@ -49,8 +51,3 @@ Each of these patches in `test/mutations` was also run once against the random t
 - **X31.** The guarantee now names both exceptions that remain, as the manual does. Each is necessary. A tile that the backup's own rule has expired would be deleted again after each copy.
   During a suspension the source may have lost data, so its older version would replace the only copy of the newer one. A renamed tile is no exception: the delete of its old name is a later change of that key.
 - **X47.** A follower creates a missing bucket, as any import does, and `TestFollow` relies on that. The manual's credential is limited to one bucket and may create none. The help and the manual now both say so.
-
-## Not tried
-
-A tester (a model) saw once that a copied hold denied the follower's copies after a forced recovery of the backup. By reading, that lasts until the hold is released at the backup, if the recovery has brought back an older or unreadable tile under it.
-The follower could release and set the hold by itself, but after a recovery of the source the same step would replace held tiles with older ones.

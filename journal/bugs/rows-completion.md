@@ -15,6 +15,7 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | O15: `upgrade finalize` completes slides after deletes | Fixed | [finalization-completed-slides-after-deletes](completion/finalization-completed-slides-after-deletes.md) | Passes |
 | A restarted job misses a delete, and `changes` hides purges | Fixed | [feed-readers-missed-deletes](completion/feed-readers-missed-deletes.md) | Passes |
 | `--cursor-file` is saved before a piped job has processed anything | Fixed for a job that reads line by line. A pipe does not show what a reader has done with lines that it has read ahead. | [feed-readers-missed-deletes](completion/feed-readers-missed-deletes.md) | None |
+| Folded slides, outdated repeats, sockets, and the slot of a reader with a prefix | Fixed | [feed-readers-small-errors](completion/feed-readers-small-errors.md) | None |
 | Python's `require_complete` | Fixed, except for a descriptor that is replaced within 250 ms of its marker | [python-require-complete](completion/python-require-complete.md) | Passes |
 | A changed descriptor or a deleted level leaves the image complete | Fixed, except within 250 ms of the marker. An order without clocks was built for descriptors, and broke ordinary batches. | [image-stays-complete-after-a-part-changes](completion/image-stays-complete-after-a-part-changes.md) | None; `image_parts_test.go` |
 | The expiry of indexed descriptors ends no completion | Fixed | [expired-descriptor-ends-no-completion](completion/expired-descriptor-ends-no-completion.md) | None; `image_parts_test.go` |

@@ -49,6 +49,8 @@ type BackupSummary struct {
 	ReadUntil time.Time `json:"read_until,omitzero"`
 	// FailedPutPartitions has the number of each partition with FollowerProgress.HasFailedPut.
 	FailedPutPartitions []int `json:"failed_put_partitions,omitempty"`
+	// MissedNameCount is the sum of the partitions.
+	MissedNameCount uint64 `json:"missed_name_count,omitempty"`
 	// ResetAt is Backup.ResetAt. It is the only field in the response to a request for the origins.
 	ResetAt time.Time `json:"reset_at,omitzero"`
 	// BackupVersion is Backup.Version. A control leader of an earlier release sets neither this field nor CopiedUntil.
@@ -154,6 +156,10 @@ type FollowerProgress struct {
 	ReadUntil time.Time `json:"read_until,omitzero"`
 	// HasFailedPut means that the destination may lack a put from before ReadUntil.
 	HasFailedPut bool `json:"has_failed_put,omitempty"`
+	// MissedNameCount rises when the source has deleted a key from before ReadUntil that the process has not copied yet.
+	MissedNameCount uint64 `json:"missed_name_count,omitempty"`
+	// ComparedHoldVersion is the last LegalHold.Version of this cluster under which the process has copied the expired tiles.
+	ComparedHoldVersion uint64 `json:"compared_hold_version,omitempty"`
 	// Deletes means that the process runs with --delete.
 	Deletes bool `json:"deletes,omitempty"`
 	// Suspension, unless empty, is why the process neither deletes tiles nor replaces newer ones.

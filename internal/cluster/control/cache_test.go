@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"testing"
+	"time"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
@@ -15,7 +16,7 @@ func TestRevocationSurvivesTheLossOfTheChangesFile(t *testing.T) {
 	initial := newTestState(t, 50, 1, 200)
 	created := mustApply(t, initial)(planCredentialCreation(initial, accessKey, clustermap.Credential{SecretKey: "0123456789abcdef", Verbs: allVerbs}))
 	successor := mustApply(t, created)(planCredentialCreation(created, "SUCCESSOR", clustermap.Credential{SecretKey: "0123456789abcdef", Verbs: allVerbs}))
-	revoked := mustApply(t, successor)(planCredentialRevocation(successor, accessKey))
+	revoked := mustApply(t, successor)(planCredentialRevocation(successor, accessKey, time.Time{}))
 	cache := mapCache{disk: device.NewMemoryDisk().Attach(sched.Real{})}
 	if err := errors.Join(cache.save(created), cache.save(revoked)); err != nil {
 		t.Fatal(err)

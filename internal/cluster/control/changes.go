@@ -94,7 +94,7 @@ func planAccess(current *state, access accessRecord) (*delta, error) {
 	return changes, nil
 }
 
-func planAdminChange(current *state, request *AdminRequest) (*delta, error) {
+func planAdminChange(current *state, request *AdminRequest, now time.Time) (*delta, error) {
 	switch request.Action {
 	case DrainNode, UndrainNode, RemoveNode:
 		if id := request.Node; request.CheckedVersion != 0 && current.GetNode(id) != nil && current.nodeRecords[id-1].HealthVersion > request.CheckedVersion {
@@ -104,7 +104,7 @@ func planAdminChange(current *state, request *AdminRequest) (*delta, error) {
 	case CreateCredential:
 		return planCredentialCreation(current, request.AccessKey, request.Credential)
 	case RevokeCredential:
-		return planCredentialRevocation(current, request.AccessKey)
+		return planCredentialRevocation(current, request.AccessKey, now)
 	case HoldNodes:
 		return planHold(current, request.Nodes, request.HoldTime)
 	case ChangeSettings:
@@ -192,14 +192,14 @@ func planCredentialCreation(current *state, accessKey string, credential cluster
 	return planAccess(current, access)
 }
 
-func planCredentialRevocation(current *state, accessKey string) (*delta, error) {
+func planCredentialRevocation(current *state, accessKey string, now time.Time) (*delta, error) {
 	if _, exists := current.Credentials[accessKey]; !exists {
 		return nil, newInvalidError("access key %s does not exist", accessKey)
 	}
 	access := current.access
 	access.Credentials = cloneMap(access.Credentials)
 	delete(access.Credentials, accessKey)
-	revokeStandby(current, &access, accessKey)
+	revokeStandby(current, &access, accessKey, now)
 	for _, credential := range access.Credentials {
 		if credential.Allows(clustermap.VerbAdmin, "", "") && credential.ExpiresAt.IsZero() {
 			return planAccess(current, access)

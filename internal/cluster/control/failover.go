@@ -51,7 +51,7 @@ func planBackupChange(current *state, table followerTable, request *AdminRequest
 	if request.Action == ResetBackup {
 		reset, endsFailback := clustermap.Backup{}, !bucket.Backup.FailedOverAt.IsZero()
 		if endsFailback {
-			forgetRevocations(&access, request.Bucket)
+			resetRevocations(&access, request.Bucket)
 		}
 		if current.HasLevel(clustermap.Level4) {
 			reset.ResetAt, reset.HasFailedBack = now.UTC(), endsFailback

@@ -251,7 +251,7 @@ func (t followerTable) summarizeBackup(name clustermap.FollowerName) (summary cl
 	slowest := slices.MinFunc(t, func(a, b followerRecord) int { return a.Progress.GetReadUntil().Compare(b.Progress.GetReadUntil()) })
 	summary.ReadUntil = slowest.Progress.GetReadUntil()
 	for _, record := range t {
-		if record.Progress.HasFailedPut {
+		if summary.MissedNameCount += record.Progress.MissedNameCount; record.Progress.HasFailedPut {
 			summary.FailedPutPartitions = append(summary.FailedPutPartitions, record.Partition)
 		}
 	}

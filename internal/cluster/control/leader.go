@@ -208,7 +208,7 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 			if err := l.checkMinorityChange(current, request); err != nil {
 				return nil, err
 			}
-			return planAdminChange(current, request.Admin)
+			return planAdminChange(current, request.Admin, l.config.Scheduler.WallTime())
 		}
 		err = l.commitChange(request.Admin.ID, sched.Forever, l.subjects.requireUnchanged(request.Admin.ExpectedVersion, listAdminSubjects(request.Admin), true, plan))
 	case request.Recovery != nil:

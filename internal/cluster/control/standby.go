@@ -4,6 +4,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -34,6 +35,9 @@ type revokedCredential struct {
 	Bucket  string `json:"bucket,omitempty"`
 	// IsOwn means that no failover had enabled the credential, so that no failback ends with its revocation.
 	IsOwn bool `json:"is_own,omitempty"`
+	// RevokedAt is by the control leader's clock. IsReset means that a reset has since ended a failover of the bucket.
+	RevokedAt time.Time `json:"revoked_at,omitzero"`
+	IsReset   bool      `json:"is_reset,omitempty"`
 }
 
 func (a *accessRecord) isRevoked(accessKey string) bool {
@@ -42,7 +46,7 @@ func (a *accessRecord) isRevoked(accessKey string) bool {
 }
 
 // revokeStandby removes a credential of current from the standby of every bucket, and keeps it from being stored again.
-func revokeStandby(current *state, access *accessRecord, accessKey string) {
+func revokeStandby(current *state, access *accessRecord, accessKey string, now time.Time) {
 	for bucket, credentials := range access.Standby {
 		if _, isCopied := credentials[accessKey]; isCopied {
 			credentials = cloneMap(credentials)
@@ -55,7 +59,7 @@ func revokeStandby(current *state, access *accessRecord, accessKey string) {
 	access.Enabled = slices.DeleteFunc(slices.Clone(access.Enabled), func(enabled uint64) bool { return enabled == keyHash })
 	if current.HasLevel(clustermap.Level4) && credential.MayBeCopied(credential.Bucket) && (isOwn || !isAfterFailback(current, &credential)) {
 		kept := access.Revoked[max(len(access.Revoked)+1-maxRevokedCount, 0):]
-		access.Revoked = append(slices.Clip(kept), revokedCredential{KeyHash: keyHash, Bucket: credential.Bucket, IsOwn: isOwn})
+		access.Revoked = append(slices.Clip(kept), revokedCredential{KeyHash: keyHash, Bucket: credential.Bucket, IsOwn: isOwn, RevokedAt: now.UTC()})
 	}
 }
 
@@ -71,10 +75,25 @@ func isAfterFailback(current *state, credential *clustermap.Credential) (hasFail
 	return hasFailedBack
 }
 
-// forgetRevocations ends a failback, in which the operator has revoked what the failover of bucket had enabled.
-func forgetRevocations(access *accessRecord, bucket string) {
+func (r *revokedCredential) isForBucket(bucket string) bool {
+	return r.Bucket == "" || r.Bucket == bucket
+}
+
+// resetRevocations follows a failover of bucket. The operator may have revoked what that had enabled, to end a failback.
+func resetRevocations(access *accessRecord, bucket string) {
+	access.Revoked = slices.Clone(access.Revoked)
+	for index := range access.Revoked {
+		if revoked := &access.Revoked[index]; !revoked.IsOwn && revoked.isForBucket(bucket) {
+			revoked.IsReset = true
+		}
+	}
+}
+
+// forgetRevocations removes those that have ended a failback to the source of standby. One from before the failover of
+// that source is from a time when this site served the clients, and stays.
+func forgetRevocations(access *accessRecord, bucket string, standby *protocol.Standby) {
 	access.Revoked = slices.DeleteFunc(slices.Clone(access.Revoked), func(revoked revokedCredential) bool {
-		return !revoked.IsOwn && (revoked.Bucket == "" || revoked.Bucket == bucket)
+		return revoked.IsReset && revoked.isForBucket(bucket) && (revoked.RevokedAt.IsZero() || !revoked.RevokedAt.Before(standby.SourceFailedOverAt))
 	})
 }
 
@@ -98,10 +117,13 @@ func planStandby(current *state, name string, bucket *clustermap.Bucket, standby
 			return nil, newInvalidError("the copied credential %s has an administrative verb, or is for another bucket than %q", accessKey, name)
 		}
 	}
-	credentials := cloneMap(standby.Credentials)
+	credentials, access := cloneMap(standby.Credentials), current.access
+	if len(credentials) > 0 && !standby.OnlyRevokes {
+		forgetRevocations(&access, name, standby)
+	}
 	maps.DeleteFunc(credentials, func(accessKey string, _ clustermap.Credential) bool {
 		_, isStored := current.access.Standby[name][accessKey]
-		return current.access.isRevoked(accessKey) || standby.OnlyRevokes && !isStored
+		return access.isRevoked(accessKey) || standby.OnlyRevokes && !isStored
 	})
 	if bucket.Backup.CredentialCount = len(credentials); !standby.OnlyRevokes {
 		bucket.Backup.Standby = standby.Settings
@@ -109,7 +131,6 @@ func planStandby(current *state, name string, bucket *clustermap.Bucket, standby
 	if stored := current.access.Standby[name]; len(stored)+len(credentials) == 0 || reflect.DeepEqual(stored, credentials) {
 		return nil, nil
 	}
-	access := current.access
 	access.Standby = access.Standby.replace(name, credentials)
 	return &access, nil
 }

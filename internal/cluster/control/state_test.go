@@ -146,7 +146,7 @@ func TestInvalidAdminRequestsAreRefused(t *testing.T) {
 		"OTHER does not exist": {Action: RevokeCredential, AccessKey: "OTHER"},
 		"is unknown":           {Action: "restart"},
 	} {
-		if _, err := planAdminChange(current, &request); err == nil || !strings.Contains(err.Error(), message) {
+		if _, err := planAdminChange(current, &request, time.Time{}); err == nil || !strings.Contains(err.Error(), message) {
 			t.Errorf("error is %v, expected %q", err, message)
 		}
 	}

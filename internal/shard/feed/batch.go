@@ -13,6 +13,9 @@ const (
 	maxBatchBytes = 4 << 20
 	// maxRangeGap is the most unchanged tiles between two changed keys of one range of a large slide.
 	maxRangeGap = 32
+	// maxNamedDeleteCount is the most deleted keys of a slide that are each a bound of a range. A follower can then tell
+	// that it has missed a name of a renamed tile.
+	maxNamedDeleteCount = 16
 	// maxRangeCount bounds the ranges of one protocol.Change.
 	maxRangeCount = 256
 )
@@ -36,6 +39,8 @@ type batchKey struct {
 type changedSlide struct {
 	batchKey
 	keys []tile.RoutingKey
+	// otherKeys has the first of keys that may be deleted, and one more than maxNamedDeleteCount if there are as many.
+	otherKeys []tile.RoutingKey
 	// flags is that of the last change.
 	flags   tileindex.ChangeFlags
 	isWhole bool
@@ -68,6 +73,9 @@ func (b *batch) addChange(change tileindex.Change) {
 		b.slides, b.byName[key] = append(b.slides, slide), slide
 	}
 	slide.keys, slide.flags = append(slide.keys, change.Key), change.Flags
+	if change.Flags&tileindex.ChangeIsPlain == 0 && len(slide.otherKeys) <= maxNamedDeleteCount {
+		slide.otherKeys = append(slide.otherKeys, change.Key)
+	}
 	slide.isWhole = slide.isWhole || change.Flags&tileindex.ChangeIsWhole != 0
 	slide.change.Time = max(slide.change.Time, change.Time)
 }
@@ -97,7 +105,7 @@ func (s *changedSlide) updateChange(slides Slides) (isNew bool, err error) {
 	return !s.isConfirmed, err
 }
 
-// findRanges returns one range around all changed keys, unless isLarge.
+// findRanges returns one range around all changed keys, unless isLarge or a few of them are deleted.
 func (s *changedSlide) findRanges(slides Slides, isLarge bool) (ranges []protocol.KeyRange, err error) {
 	keyOffset := len(s.name) - len(s.change.Slide)
 	addRange := func(first, last tile.RoutingKey) {
@@ -105,7 +113,11 @@ func (s *changedSlide) findRanges(slides Slides, isLarge bool) (ranges []protoco
 	}
 	if s.isWhole {
 		return nil, nil
-	} else if !isLarge {
+	}
+	deleted, err := s.findDeletedKeys(slides)
+	if err != nil {
+		return nil, err
+	} else if !isLarge && len(deleted) == 0 {
 		addRange(slices.Min(s.keys), slices.Max(s.keys))
 		return ranges, nil
 	}
@@ -113,13 +125,26 @@ func (s *changedSlide) findRanges(slides Slides, isLarge bool) (ranges []protoco
 	keys, own := slices.Compact(s.keys), slides.term.State.GetRange()
 	err = slides.term.Index.Read(tileindex.GetLocalityRange(s.name), func(entries *tileindex.Reader) {
 		for start, end := 0, 1; start < len(keys); end++ {
-			if end == len(keys) || !own.Contains(keys[end-1]) || !own.Contains(keys[end]) || !areNear(entries, keys[end-1], keys[end]) {
+			if end == len(keys) || end-1 > start && slices.Contains(deleted, keys[end-1]) ||
+				isLarge && (!own.Contains(keys[end-1]) || !own.Contains(keys[end]) || !areNear(entries, keys[end-1], keys[end])) {
 				addRange(keys[start], keys[end-1])
 				start = end
 			}
 		}
 	})
 	return ranges, err
+}
+
+// findDeletedKeys returns none if there may be over maxNamedDeleteCount, or if the bounds of one range name all keys.
+func (s *changedSlide) findDeletedKeys(slides Slides) (deleted []tile.RoutingKey, err error) {
+	const boundCount = 2
+	if len(s.otherKeys) == 0 || len(s.otherKeys) > maxNamedDeleteCount || len(s.keys) <= boundCount {
+		return nil, nil
+	}
+	err = slides.term.Index.Read(tileindex.GetLocalityRange(s.name), func(entries *tileindex.Reader) {
+		deleted = slices.DeleteFunc(slices.Clone(s.otherKeys), func(key tile.RoutingKey) bool { return entries.Seek(key) && entries.GetKey() == key })
+	})
+	return deleted, err
 }
 
 // areNear reports whether at most maxRangeGap tiles are between low and high.

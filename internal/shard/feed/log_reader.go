@@ -189,9 +189,28 @@ func (p *pageReader) readRecords() error {
 	if start >= end {
 		return nil
 	}
-	return runInSlot(p.term, p.slots.selectScanSlot(end-start), func() error {
+	slot := p.slots.selectScanSlot(end - start)
+	if slot == p.slots.LongScans && end-start <= maxRecentScanSize {
+		err := p.scanRecords(p.slots.RecentScans, end, func(record changelog.Record) bool {
+			if p.pageSize > protocol.SmallPageSize {
+				p.response.Next.Offset = record.Offset
+				return false
+			}
+			return p.addRecord(record)
+		})
+		if err != nil || p.response.HasMore || p.response.Next.Offset == end {
+			return err
+		}
+	}
+	return p.scanRecords(slot, end, p.addRecord)
+}
+
+// scanRecords advances the page to end, unless visit sets an earlier offset.
+func (p *pageReader) scanRecords(slot *sched.Semaphore, end uint64, visit func(changelog.Record) bool) error {
+	return runInSlot(p.term, slot, func() error {
+		start := p.response.Next.Offset
 		p.response.Next.Offset = end
-		return p.log.VisitRecords(start, end, p.addRecord)
+		return p.log.VisitRecords(start, end, visit)
 	})
 }
 

@@ -43,9 +43,12 @@ type Publisher struct {
 	// reportedAsOf is the argument of the last successful ReportImageChanges.
 	reportedAsOf atomic.Int64
 
-	// lock is held during a publication or a coalescing, and guards publicationCount.
+	// lock is held during a publication or a coalescing, and guards publicationCount and wholeThroughIndex.
 	lock             *sched.Semaphore
 	publicationCount uint64
+	// wholeThroughIndex ends the backlog behind the last published directory of deleted slides. Such a slide may have been
+	// written again, and ranges would then leave out its old keys.
+	wholeThroughIndex uint64
 	// Only run uses these.
 	maxBacklogSize int
 	backlog        backlog
@@ -168,12 +171,18 @@ func (p *Publisher) publishOutbox() error {
 	for p.publishedIndex.Load() < lastIndex {
 		var pending batch
 		index, err := p.outbox.VisitChanges(p.publishedIndex.Load()+1, p.outbox.GetLastIndex(), maxBatchBytes, pending.addChange)
-		if err == nil {
-			p.images.addChanges(pending.changedImages)
-			err = p.publishBatch(&pending)
-		}
 		if err != nil {
 			return err
+		}
+		p.images.addChanges(pending.changedImages)
+		hasDirectory := slices.ContainsFunc(pending.slides, func(slide *changedSlide) bool { return slide.isDeletedDirectory })
+		for _, slide := range pending.slides {
+			slide.isWhole = slide.isWhole || hasDirectory || p.publishedIndex.Load() < p.wholeThroughIndex
+		}
+		if err := p.publishBatch(&pending); err != nil {
+			return err
+		} else if hasDirectory {
+			p.wholeThroughIndex = p.outbox.GetLastIndex()
 		}
 		p.publishedIndex.Store(index)
 	}

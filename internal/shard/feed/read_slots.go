@@ -15,6 +15,8 @@ const (
 	slotTimeout = time.Second
 	// maxShortScanSize is the most bytes of the log that a reader near its end scans.
 	maxShortScanSize = 64 << 10
+	// maxRecentScanSize is the same for a reader whose filter selects a small page among the other changes.
+	maxRecentScanSize = 4 << 20
 )
 
 var errNoSlot = protocol.NewError(protocol.StatusOverloaded, "too many readers of the change feed are being served")
@@ -23,12 +25,12 @@ var errNoSlot = protocol.NewError(protocol.StatusOverloaded, "too many readers o
 // hundreds at a time would delay the node's heartbeats and depose its leaders. Each kind has one slot, so that readers
 // which catch up do not delay those at the end of the log.
 type ReadSlots struct {
-	LongScans, ShortScans, Descriptions *sched.Semaphore
+	LongScans, RecentScans, ShortScans, Descriptions *sched.Semaphore
 }
 
 // NewReadSlots returns the slots of a node.
 func NewReadSlots(scheduler sched.Scheduler) ReadSlots {
-	return ReadSlots{sched.NewSemaphore(scheduler, 1), sched.NewSemaphore(scheduler, 1), sched.NewSemaphore(scheduler, 1)}
+	return ReadSlots{sched.NewSemaphore(scheduler, 1), sched.NewSemaphore(scheduler, 1), sched.NewSemaphore(scheduler, 1), sched.NewSemaphore(scheduler, 1)}
 }
 
 func (s ReadSlots) selectScanSlot(size uint64) *sched.Semaphore {

@@ -3,6 +3,7 @@ package simtest
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -106,9 +107,13 @@ func TestOutboxStaysBoundedWhileTheChangeLogIsDown(t *testing.T) {
 				r.Fatalf("an outbox has %d bytes in round %d, expected at most %d", size, round, 8*outboxSize)
 			}
 		}
+		// The outbox no longer has the name of this slide.
+		rewritten := path.Dir(keys[len(keys)/2+99]) + "/"
+		r.putKeys(rewritten + "b")
 		isDown = false
 		changes, events := reader.readToEnd(), map[string]client.Event{}
 		r.requireCoveredKeys(changes, slices.Concat(keys, keptKeys))
+		r.requireCoveredKeys(slices.DeleteFunc(slices.Clone(changes), func(change client.Change) bool { return change.IsPurge }), []string{rewritten + "a"})
 		for _, change := range changes {
 			if !change.IsPurge {
 				events[change.Slide] = change.Event
@@ -121,6 +126,25 @@ func TestOutboxStaysBoundedWhileTheChangeLogIsDown(t *testing.T) {
 		}
 		if r.Sleep(time.Minute); r.measureFeedRecords(codec.OutboxRecordKind) > 0 {
 			r.Fatalf("an outbox has records a minute after their publication")
+		}
+	})
+}
+
+func TestFeedNamesAFewDeletedKeysBetweenOtherChanges(t *testing.T) {
+	t.Parallel()
+	var isDown bool
+	configure := func(config *node.Config) { config.Server = logOutageServer{config.Server, &isDown} }
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: configure}, func(r *trial) {
+		reader, keys := startFeedReader(r.Cluster, r.observer.client, client.ChangeOptions{}), []string{"s/a", "s/b", "s/c", "s/d", "s/e", "s/f"}
+		isDown = true
+		r.putKeys(keys...)
+		r.Require(r.observer.deleteTiles(background, "s/c", "s/d"))
+		r.Sleep(time.Second)
+		isDown = false
+		changes := reader.readToEnd()
+		r.requireCoveredKeys(changes, keys)
+		if actual, expected := fmt.Sprint(changes[len(changes)-1].Ranges), "[{s/a s/c} {s/d s/f}]"; actual != expected {
+			r.Fatalf("the ranges are %s, expected %s", actual, expected)
 		}
 	})
 }

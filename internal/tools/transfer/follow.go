@@ -101,6 +101,9 @@ type follower struct {
 	pendingRetention *pendingRetention
 	storedStandby    *protocol.Standby
 	standbyStoredAt  time.Time
+	heldComparison   heldComparison
+	// reopenedHolds has the identities of the holds that this claim has released for the tiles that differ under them.
+	reopenedHolds map[client.LegalHold]bool
 	// mayHaveStaleHold means that the destination may have a copied hold that the source has released since.
 	mayHaveStaleHold bool
 	// configuration is the last one of the source.
@@ -175,6 +178,9 @@ func (f *follower) runCycle(ctx context.Context) (hasMore bool, err error) {
 	}
 	if err == nil {
 		hasMore, err = f.copyChanges(ctx)
+	}
+	if err == nil && !hasMore {
+		err = f.compareHeldTiles(ctx, deadline)
 	}
 	if err == nil && !hasMore {
 		err = f.scanForDeletes(ctx, deadline)
@@ -252,7 +258,12 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 		return false, err
 	}
 	// The status must name a slide before any of its changes arrives. The save also stops a process that was replaced.
-	f.isCopying, f.roundCursor, f.later = true, page.Cursor, laterChanges{cursor: page.Cursor, localities: map[string]bool{}}
+	unexamined := page.Changes
+	if f.progress.Cursor == f.roundCursor {
+		unexamined = unexamined[min(f.later.changeCount, len(unexamined)):]
+	}
+	f.isCopying, f.roundCursor, f.later = true, page.Cursor, laterChanges{cursor: page.Cursor, localities: map[string]bool{}, listed: keySet{}}
+	f.later.missedNameCount = f.sumMissedNames()
 	if f.addIncomplete(page.Changes); len(page.Changes) > 0 || len(f.Copies) > 0 {
 		if err := f.saveProgress(ctx); err != nil {
 			return false, err
@@ -261,7 +272,9 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 	f.configurationError = f.copyConfiguration(ctx, page.CompleteUntil)
 	readUntil := f.progress.ReadUntil
 	endedImages, destinationCursor := f.readEndedImages(ctx)
-	foundCount, err := f.runRound(ctx, roundPlan{changes: slices.Concat(page.Changes, endedImages), retriedKeys: f.pending.listDueKeys(time.Now()), isListing: isListing})
+	foundCount, err := f.runRound(ctx, roundPlan{
+		changes: slices.Concat(page.Changes, endedImages), unexamined: unexamined, retriedKeys: f.pending.listDueKeys(time.Now()), isListing: isListing,
+	})
 	if err != nil {
 		return false, err
 	}

@@ -67,6 +67,9 @@ func (f *follower) limitByPendingProtections(completeUntil time.Time) time.Time 
 	for _, pending := range f.pendingHolds {
 		completeUntil = getEarlierTime(completeUntil, pending.previousUntil)
 	}
+	for _, previousUntil := range f.heldComparison.previousUntil {
+		completeUntil = getEarlierTime(completeUntil, previousUntil)
+	}
 	if f.pendingRetention != nil && f.progress.Suspension == "" {
 		completeUntil = getEarlierTime(completeUntil, f.pendingRetention.previousUntil)
 	}
@@ -203,7 +206,7 @@ func (f *follower) copySettings(ctx context.Context, source clustermap.Bucket, c
 
 // storeStandby copies only revocations during a suspension, and only those of the cluster that the credentials are from.
 func (f *follower) storeStandby(ctx context.Context, source s3client.Configuration) error {
-	standby := &protocol.Standby{Credentials: source.Credentials, OnlyRevokes: f.progress.Suspension != ""}
+	standby := &protocol.Standby{Credentials: source.Credentials, OnlyRevokes: f.progress.Suspension != "", SourceFailedOverAt: source.Bucket.Backup.FailedOverAt}
 	cursor, err := client.DescribeCursor(f.roundCursor)
 	if err != nil {
 		return err

@@ -27,6 +27,11 @@ const deleteGroupSize = batchConcurrency * s3client.MaxBatchKeyCount
 type laterChanges struct {
 	cursor     string
 	localities map[string]bool
+	// changeCount is those before cursor, and listed the keys that the source had in their ranges.
+	changeCount int
+	listed      keySet
+	// missedNameCount is the last result of sumMissedNames. stalledMissCount is the names that stalled partitions will miss.
+	missedNameCount, stalledMissCount uint64
 	// purgedDirectories has deletes whose names are erased.
 	purgedDirectories []string
 	// These are values of client.ChangePage.CompleteUntil: the first that is not zero, the first since the absent keys
@@ -222,12 +227,15 @@ func (r *round) copyLaterChanges(ctx context.Context) error {
 			err = r.saveProgress(ctx)
 		}
 		if err == nil {
-			err = r.copyRanges(ctx, r.getPutRanges(page.Changes), keySet{}, ignoreMarker)
+			err = r.copyRanges(ctx, r.getPutRanges(page.Changes), r.later.listed, ignoreMarker)
+		}
+		if err == nil {
+			err = r.noteMissedNames(ctx, page.Changes, r.later.listed)
 		}
 		if err != nil {
 			return err
 		}
-		if r.later.cursor = page.Cursor; !page.HasMore {
+		if r.later.cursor, r.later.changeCount = page.Cursor, r.later.changeCount+len(page.Changes); !page.HasMore {
 			r.later.firstReadUntil, r.later.lastReadUntil = cmp.Or(r.later.firstReadUntil, page.CompleteUntil), page.CompleteUntil
 			r.later.countedReadUntil = cmp.Or(r.later.countedReadUntil, page.CompleteUntil)
 			r.progress.ReadUntil = cmp.Or(page.CompleteUntil, r.progress.ReadUntil)

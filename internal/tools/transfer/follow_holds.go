@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -61,6 +62,9 @@ func (f *follower) copyHolds(ctx context.Context, storedHolds, sourceHolds []cli
 	}
 	sourceTag := fmt.Sprintf("%s%016x, set ", holdTagPrefix, xxh3.HashString(fmt.Sprint(cursor.Identity)))
 	stored, source := indexHolds(storedHolds), indexHolds(sourceHolds)
+	if err := f.planHeldComparison(ctx, stored, sourceHolds); err != nil {
+		return err
+	}
 	if f.Partition.Index == 0 {
 		err = f.setHolds(ctx, sourceTag, stored, sourceHolds, completeUntil)
 	} else {
@@ -113,21 +117,24 @@ func (f *follower) setHolds(ctx context.Context, sourceTag string, storedHolds m
 }
 
 // releaseHolds also releases a hold that the source has released and set again, if the changes in between are denied.
-// It is then set again after them.
+// It is then set again after them. So is a hold under which the destination has other tiles than the source.
 func (f *follower) releaseHolds(ctx context.Context, sourceTag string, storedHolds []client.LegalHold, sourceHolds map[client.LegalHold]client.LegalHold) error {
 	var released []client.LegalHold
-	hasHeldKey, mayHaveStaleHold := f.pending.hasHeldKey(), false
+	heldKeys, mayHaveStaleHold := f.pending.listHeldKeys(), false
+	isReopened := f.findReopenedHolds(sourceTag, storedHolds, heldKeys)
 	for _, stored := range storedHolds {
 		identity := getHoldIdentity(stored)
 		source, isInSource := sourceHolds[identity]
 		wasSetAgain := strings.Contains(stored.Reason, sourceTag) && !strings.HasSuffix(stored.Reason, formatHoldTag(sourceTag, source))
 		switch {
 		case !strings.HasPrefix(stored.Reason, copiedReasonPrefix) || !f.isFromPresentSource(sourceTag, stored):
-		case !isInSource || wasSetAgain && hasHeldKey:
+		case !isInSource || wasSetAgain && len(heldKeys) > 0 || isReopened[identity]:
 			if _, isPending := f.pendingHolds[identity]; isInSource && !isPending {
 				f.pendingHolds[identity] = pendingProtection{seenAt: time.Now(), previousUntil: f.getFinishedProgress().CompleteUntil}
 			}
-			identity.Reason = "released at the source"
+			if identity.Reason = "released at the source"; isInSource && !wasSetAgain {
+				identity.Reason = "released until the held tiles of the source are copied"
+			}
 			released = append(released, identity)
 		case wasSetAgain:
 			mayHaveStaleHold = true
@@ -141,6 +148,36 @@ func (f *follower) releaseHolds(ctx context.Context, sourceTag string, storedHol
 			return err
 		}
 	}
+	maps.Copy(f.reopenedHolds, isReopened)
 	f.mayHaveStaleHold = mayHaveStaleHold
 	return nil
+}
+
+// findReopenedHolds returns the identities of the holds on each of heldKeys that only copies of the present source deny.
+// That source has had no forced recovery since, so it has the held version, which the destination has lost or never got.
+// Each hold is returned once, because a copy that fails for another reason too must not keep it released.
+func (f *follower) findReopenedHolds(sourceTag string, storedHolds []client.LegalHold, heldKeys []string) map[client.LegalHold]bool {
+	isReopened := map[client.LegalHold]bool{}
+	keys := slices.DeleteFunc(slices.Clone(heldKeys), func(key string) bool { return !isFailedPut(key, f.pending.keys[key].cause) })
+	slices.Sort(keys)
+	isCopied := func(hold client.LegalHold) bool {
+		return strings.HasPrefix(hold.Reason, copiedReasonPrefix) && strings.Contains(hold.Reason, sourceTag) && !f.reopenedHolds[getHoldIdentity(hold)]
+	}
+	isDeniedByOther := map[string]bool{}
+	for _, selectsCopies := range []bool{false, true} {
+		for _, hold := range storedHolds {
+			if isCopied(hold) != selectsCopies {
+				continue
+			}
+			selection := tile.Selection{Prefix: hold.Prefix, IsPartial: hold.IsPartial}
+			for index, _ := slices.BinarySearch(keys, hold.Prefix); index < len(keys) && strings.HasPrefix(keys[index], hold.Prefix); index++ {
+				if key := keys[index]; selection.Contains(key) && !selectsCopies {
+					isDeniedByOther[key] = true
+				} else if selection.Contains(key) && !isDeniedByOther[key] {
+					isReopened[getHoldIdentity(hold)] = true
+				}
+			}
+		}
+	}
+	return isReopened
 }

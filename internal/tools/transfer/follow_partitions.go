@@ -41,6 +41,7 @@ func (r *round) waitForPartitions(ctx context.Context, required time.Time) error
 		return err
 	}
 	// A new name that the stalled partition has not copied may have been renamed again, into any partition.
+	r.later.stalledMissCount = 0
 	for index := range r.Partition.Count {
 		if index != r.Partition.Index {
 			if err := r.checkPartitionCopied(ctx, index); err != nil {
@@ -106,8 +107,10 @@ func (r *round) checkPartitionCopied(ctx context.Context, index int) error {
 	if err != nil || page.CompleteUntil.IsZero() {
 		return cmp.Or(context.Cause(ctx), errPartitionBehind)
 	}
-	if isCopied, err := r.areRangesCopied(ctx, r.getPutRanges(page.Changes)); isCopied || err != nil {
-		return err
+	if isCopied, err := r.areRangesCopied(ctx, r.getPutRanges(page.Changes)); !isCopied {
+		return cmp.Or(err, errPartitionBehind)
 	}
-	return errPartitionBehind
+	count, err := r.countMissedNames(ctx, page.Changes, keySet{})
+	r.later.stalledMissCount += count
+	return err
 }

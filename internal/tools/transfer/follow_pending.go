@@ -26,17 +26,21 @@ var errWaiting = errors.New("it waits for other changes")
 // checkpoint is the progress before a round. A process that starts from it repeats that round.
 type checkpoint struct {
 	// number orders the checkpoints of a process.
-	number        uint64
-	cursor        string
-	completeUntil time.Time
-	isComparing   bool
+	number              uint64
+	cursor              string
+	completeUntil       time.Time
+	isComparing         bool
+	comparedHoldVersion uint64
 	// scans is nil unless the round is one of a delete scan.
 	scans []clustermap.DeleteScan
 }
 
 func (f *follower) newCheckpoint(isScan bool) *checkpoint {
 	f.pending.checkpointCount++
-	start := &checkpoint{number: f.pending.checkpointCount, cursor: f.progress.Cursor, completeUntil: f.progress.CompleteUntil, isComparing: f.progress.IsComparing}
+	start := &checkpoint{
+		number: f.pending.checkpointCount, cursor: f.progress.Cursor, completeUntil: f.progress.CompleteUntil, isComparing: f.progress.IsComparing,
+		comparedHoldVersion: f.progress.ComparedHoldVersion,
+	}
 	if isScan {
 		start.scans = f.progress.DeleteScans
 	}
@@ -59,6 +63,7 @@ func (p *checkpointPair) addCheckpoint(added *checkpoint) {
 func (p *checkpointPair) rewindProgress(progress *clustermap.FollowerProgress) {
 	if p.feed != nil {
 		progress.Cursor, progress.CompleteUntil, progress.IsComparing = p.feed.cursor, p.feed.completeUntil, p.feed.isComparing
+		progress.ComparedHoldVersion = p.feed.comparedHoldVersion
 	}
 	if p.scan != nil {
 		progress.DeleteScans = p.scan.scans
@@ -173,14 +178,14 @@ func (s *pendingSet) mayHaveFailedPut() bool {
 	return s.overflow != nil
 }
 
-// hasHeldKey reports whether a legal hold of the destination has denied a copy or a delete.
-func (s *pendingSet) hasHeldKey() bool {
-	for _, pending := range s.keys {
+// listHeldKeys returns the keys whose copy or delete a legal hold of the destination has denied.
+func (s *pendingSet) listHeldKeys() (keys []string) {
+	for key, pending := range s.keys {
 		if errors.Is(pending.cause, client.ErrLegalHold) {
-			return true
+			keys = append(keys, key)
 		}
 	}
-	return false
+	return keys
 }
 
 // rewindToOverflow follows the end of the feed. It reports whether the feed is read again, for the keys that did not fit.
@@ -189,7 +194,7 @@ func (f *follower) rewindToOverflow() bool {
 		return false
 	}
 	f.pending.rewindProgress(&f.progress)
-	if f.pending, f.scanned = (pendingSet{}), nil; !f.mayDelete() {
+	if f.pending, f.scanned, f.heldComparison = (pendingSet{}), nil, (heldComparison{}); !f.mayDelete() {
 		f.progress.DeleteScans = nil
 	}
 	return true

@@ -44,6 +44,12 @@ func (p *sitePair) runOneRound(afterRequest func(*http.Request)) {
 		forwardAndCall(writer, request, forward, func() { afterRequest(request) })
 		return true
 	}))
+	p.runRoundOnce()
+}
+
+// runRoundOnce removes the intercept afterwards.
+func (p *sitePair) runRoundOnce() {
+	p.t.Helper()
 	// The last save of a stopped follower can still advance the time, but not past this one.
 	previous := time.Now()
 	time.Sleep(2 * clock.Tolerance) // The time of a round is up to that before its start.

@@ -17,9 +17,16 @@ import (
 // A key that the source lacks may have been renamed. So its delete waits until every partition has tried the puts from
 // before it was found absent, and for as long as one that has failed has its content.
 
-// renamePassCount is the consecutive renames that a delete waits for. Each pass finds the names that have replaced
-// those of the previous one before it could copy them.
-const renamePassCount = 2
+// Each pass finds the names that have replaced those of the previous one before it could copy them.
+const (
+	// A delete waits for cleanPassCount consecutive passes without a missed name. The delete of a name that one pass has
+	// missed may be in the changes of the next.
+	cleanPassCount = 2
+	// Temporary files look like a tile that is renamed forever. So the wait ends after both fastPassCount passes and
+	// maxRenameWaitFactor intervals. The passes after those have a delay.
+	fastPassCount, maxRenameWaitFactor = 8, 4
+	maxPassDelay                       = 250 * time.Millisecond
+)
 
 var errNewNameFailed = fmt.Errorf("%w: the copy of a tile with the same content, which may be its new name, has failed", errWaiting)
 
@@ -84,7 +91,8 @@ func (r *round) deleteUnlessRenamed(ctx context.Context, keys []string) error {
 	if err != nil {
 		return err
 	}
-	return r.deleteKeys(ctx, keys)
+	// A tile can get its old name back during the wait. A later round has that change, and any further delete.
+	return r.deleteKeys(ctx, slices.DeleteFunc(keys, r.later.listed.contains))
 }
 
 // waitForNewNames follows copyLaterChanges, and sets laterChanges.uncopied. The keys that were absent at one time share a wait.
@@ -100,7 +108,12 @@ func (r *round) waitForNewNames(ctx context.Context, keys []string) error {
 		return nil
 	}
 	uncopied := uncopiedPuts{counts: map[tileContent]int{}, names: map[namedContent]bool{}}
-	for pass, required := 0, absentAt; pass < renamePassCount; pass++ {
+	for pass, cleanCount, required := 0, 0, absentAt; cleanCount < cleanPassCount; pass++ {
+		if pass >= fastPassCount && time.Since(startedAt) >= maxRenameWaitFactor*r.Interval {
+			break
+		} else if pass >= fastPassCount {
+			time.Sleep(min(r.Interval/partitionPollCount, maxPassDelay))
+		}
 		if pass > 0 {
 			if err := r.copyLaterChanges(ctx); err != nil {
 				return err
@@ -111,6 +124,9 @@ func (r *round) waitForNewNames(ctx context.Context, keys []string) error {
 			return err
 		} else if err := r.addUncopiedPuts(ctx, &uncopied); err != nil {
 			return err
+		}
+		if cleanCount++; r.sumMissedNames() != later.missedNameCount {
+			cleanCount, later.missedNameCount = 0, r.sumMissedNames()
 		}
 	}
 	later.checkedUntil, later.uncopied, later.firstWait = absentAt, uncopied, cmp.Or(later.firstWait, time.Since(startedAt))

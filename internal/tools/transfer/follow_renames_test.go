@@ -6,6 +6,8 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptest"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -94,27 +96,85 @@ func TestBlankTilesAreDeletedBesideFailedPuts(t *testing.T) {
 	}
 }
 
-// renameDuringARound renames each name between the page of the feed that has it and its listing.
-func (p *sitePair) renameDuringARound(renameCount int) (hasName bool) {
-	names, index, mutex := formatKeys("s%d/2", renameCount+1), 0, sync.Mutex{}
-	p.putTiles(p.main, "renamed", names[0])
-	p.copyOnce(nil)
-	p.putTiles(p.main, "other", "s0/1", "s0/3")
-	p.runOneRound(func(request *http.Request) {
+// renameAfterEachRead renames each of names between a synced read of the feed and its response, and so before its listing.
+// beforeRename, unless nil, gets the old name.
+func (p *sitePair) renameAfterEachRead(names []string, beforeRename func(string)) (stop func()) {
+	var mutex sync.Mutex
+	p.intercept.Store(new(func(writer http.ResponseWriter, request *http.Request, forward http.Handler) bool {
+		forwardAndCall(writer, request, forward, func() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if request.URL.Query().Has("sync") && len(names) > 1 {
+				if beforeRename != nil {
+					beforeRename(names[0])
+				}
+				p.renameTile(names[0], names[1])
+				names = names[1:]
+			}
+		})
+		return true
+	}))
+	return func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if request.URL.Query().Has("sync") && index < renameCount {
-			p.renameTile(names[index], names[index+1])
-			index++
-		}
-	})
-	stored := p.listVersions(p.backup, "")
-	return slices.ContainsFunc(names, func(name string) bool { return stored[name] != "" })
+		names = nil
+	}
 }
 
-func testSecondRenameBeforeTheCopy(p *sitePair) {
-	if !p.renameDuringARound(2) {
-		p.t.Fatal("the backup has no name of the renamed tile")
+// requireNameAfterRenames runs one round, whose first page has a range around the first name.
+func (p *sitePair) requireNameAfterRenames(names []string, beforeRename func(string)) {
+	p.t.Helper()
+	p.putTiles(p.main, "renamed", names[0])
+	p.copyOnce(nil)
+	directory := path.Dir(names[0])
+	p.putTiles(p.main, "other", directory+"/0", directory+"/z")
+	stopRenames := p.renameAfterEachRead(names, beforeRename)
+	p.runRoundOnce()
+	stopRenames()
+	if stored := p.listVersions(p.backup, ""); !slices.ContainsFunc(names, func(name string) bool { return stored[name] != "" }) {
+		p.t.Fatalf("the backup has no name of the renamed tile among %q", names)
+	}
+}
+
+func testRenamesBeforeTheCopy(p *sitePair) {
+	for index, names := range [][]string{formatKeys("s%d/2", 3), formatKeys("s%d/2", 4), formatKeys("s%d/2", 12), {"s0/2", "s1/2", "s0/2"}} {
+		newSitePair(p.t, p.main, p.backup, fmt.Sprint(p.bucket, index)).requireNameAfterRenames(names, nil)
+	}
+}
+
+// Each name is between two other changed keys of its slide.
+func testRenamesInABusySlide(p *sitePair) {
+	p.requireNameAfterRenames(formatKeys("s/m%d", 8), func(name string) { p.putTiles(p.main, name, "s/0", "s/z") })
+}
+
+// The names alternate between the partitions, and each is renamed once its own partition has read it.
+func testRenamesAcrossPartitions(p *sitePair) {
+	first, second := listKeysByPartition()
+	names := []string{first[0], second[0], second[1], second[2], first[1], second[3], second[4]}
+	p.putTiles(p.main, "renamed", names[0])
+	p.startPartitions(2)
+	p.waitUntilCurrent()
+	var mutex sync.Mutex
+	rest, isLost := names[1:], false
+	p.intercept.Store(new(func(writer http.ResponseWriter, request *http.Request, forward http.Handler) bool {
+		recorded := httptest.NewRecorder()
+		forward.ServeHTTP(recorded, request)
+		mutex.Lock()
+		if len(rest) > 1 && request.URL.Query().Has("sync") && strings.Contains(recorded.Body.String(), rest[0]) {
+			p.renameTile(rest[0], rest[1])
+			rest, isLost = rest[1:], isLost || len(p.listVersions(p.backup, "")) == 0
+		}
+		mutex.Unlock()
+		writer.WriteHeader(recorded.Code)
+		_, _ = writer.Write(recorded.Body.Bytes())
+		return true
+	}))
+	p.renameTile(names[0], names[1])
+	p.waitForBackup("the last name arrives", func(status.Backup) bool { return p.listVersions(p.backup, "")[names[len(names)-1]] != "" })
+	mutex.Lock()
+	defer mutex.Unlock()
+	if isLost {
+		p.t.Fatal("the backup had no name of the renamed tile")
 	}
 }
 
@@ -135,9 +195,12 @@ func testPartitionsShareTheWaitOfTheirDeletes(p *sitePair) {
 		requireNoError(p.t, err)
 	})
 	var readCount atomic.Int64
-	p.intercept.Store(new(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
-		if request.URL.Query().Has("sync") {
-			readCount.Add(1)
+	p.intercept.Store(new(func(writer http.ResponseWriter, request *http.Request, forward http.Handler) bool {
+		// The other partition advances only for the page and the passes of one wait, so a second wait never ends.
+		const maxPassedReadCount = 4
+		if request.URL.Query().Has("sync") && readCount.Add(1) <= maxPassedReadCount {
+			forwardAndCall(writer, request, forward, func() { p.setReadUntil(2, 2, time.Now()) })
+			return true
 		}
 		body, _ := io.ReadAll(request.Body)
 		if request.Body = io.NopCloser(strings.NewReader(string(body))); strings.Contains(string(body), "old/s") {
@@ -145,8 +208,7 @@ func testPartitionsShareTheWaitOfTheirDeletes(p *sitePair) {
 		}
 		return false
 	}))
-	// The other partition has read further, and this one runs a single cycle.
-	p.setReadUntil(2, 2, time.Now().Add(time.Hour))
+	// This partition runs a single cycle.
 	p.startFollower(func(job *Follow) { job.Partition, job.Interval = Partition{Count: 2}, time.Hour })
 	filter := protocol.ChangeFilter{PartitionCount: 2}
 	p.waitForBackup("the scan has deleted the partition's slides", func(status.Backup) bool {

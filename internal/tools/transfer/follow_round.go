@@ -24,6 +24,8 @@ var errUnsettled = fmt.Errorf("%w: the source keeps deleting and putting it", er
 type roundPlan struct {
 	changes     []client.Change
 	retriedKeys []string
+	// unexamined is those of changes that noteMissedNames has not had.
+	unexamined []client.Change
 	// isListing means that changes are present slides of the source. A delete scan follows them, so the round deletes nothing.
 	isListing bool
 	// scan, unless nil, has found changes among the slides of the destination.
@@ -81,6 +83,7 @@ func (r *round) addUnsettled(key string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.unsettled[key] = true
+	r.progress.MissedNameCount++
 }
 
 // addFailure takes the destination's key with a deleteError, and otherwise the source's.
@@ -165,7 +168,15 @@ func (r *round) mirrorRanges(ctx context.Context, ranges []tile.SlideRange, addM
 		listed, unsettled := keySet{}, r.newRangeSet()
 		if err := r.copyRanges(ctx, ranges, listed, addMarker); err != nil {
 			return err
-		} else if err := r.deleteRanges(ctx, ranges, listed); err != nil {
+		}
+		// Only the deletes of other partitions depend on the names that the round's own page has missed.
+		if r.Deletes && r.Partition.Count > 1 {
+			if err := r.noteMissedNames(ctx, r.unexamined, listed); err != nil {
+				return err
+			}
+			r.unexamined = nil
+		}
+		if err := r.deleteRanges(ctx, ranges, listed); err != nil {
 			return err
 		}
 		for key := range r.unsettled {

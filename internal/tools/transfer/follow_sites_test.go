@@ -111,8 +111,13 @@ type sitePair struct {
 }
 
 func newSitePair(t *testing.T, main, backup site, bucket string) *sitePair {
-	p := &sitePair{t: t, main: main, backup: backup, bucket: bucket}
 	requireNoError(t, main.store.CreateBucket(t.Context(), bucket))
+	return openSitePair(t, main, backup, bucket)
+}
+
+// openSitePair takes a bucket that main has.
+func openSitePair(t *testing.T, main, backup site, bucket string) *sitePair {
+	p := &sitePair{t: t, main: main, backup: backup, bucket: bucket}
 	var requestCount atomic.Int64
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		gateway, _ := url.Parse(main.Nodes[requestCount.Add(1)%int64(len(main.Nodes))].S3Endpoint)

@@ -46,16 +46,18 @@ var followTests = map[string]func(*sitePair){
 	"retention": testRetentionFollowsEarlierChanges, "hold-again": testHoldIsSetAgain, "revoked": testSecondFailoverKeepsARevocation,
 	"recovered": testSourceIsReplacedAfterARecovery, "numbered": testNumberedDirectoriesUnderAPrefix, "imported": testImportedTilesAreCurrent,
 	"states": testImportKeepsStates, "mixed": testImportCompletesNoMixedSlide, "export": testExportKeepsStates, "retained-states": testStatesUnderARetention,
-	"late-claim": testLateClaimOfFormerProcess, "known-rename": testKnownBugThirdRenameBeforeTheCopy, "known-lock": testKnownBugLateMetadataUnderALock,
+	"late-claim": testLateClaimOfFormerProcess, "known-rename": testKnownBugEndlessRenames, "known-lock": testKnownBugLateMetadataUnderALock,
 	"whole-round": testMassDeleteOfOneRoundSendsNothing, "equal-put": testEqualPutOfAnotherPartition, "upgraded": testEarlierRecordIsScanned,
 	"count": testGuardCountsEachTileOnce, "directory": testDirectoryImportCompletesNoMixedSlide, "late-write": testLateWriteOfFormerOwner, "audit": testFollowerActsAreAudited, "late-metadata": testLateMetadataUnderARetention, "late-change": testSlideChangesDuringItsRound, "multipart": testMultipartObjectUnderARetention,
 	"release": testDeleteWaitsForItsRelease, "suspended": testSuspensionCopiesRevocations,
 	"partition-rename": testRenameIntoAPartitionThatIsBehind, "partition-swap": testPartitionsRenameIntoEachOther,
 	"partition-twice": testSecondRenameIntoAPartitionThatHasPassedTheFirst, "partition-rate": testPartitionsShareTheWaitOfTheirDeletes,
-	"rename-fails": testRenameWhoseCopyFails, "rename-twice": testSecondRenameBeforeTheCopy, "whole-scan": testPurgedMassDeleteSendsNothing, "reset-loss": testResetConfirmsNoLaterLoss, "image-part": testPartEndsTheCompletionOfItsImageInTheBackup,
+	"rename-fails": testRenameWhoseCopyFails, "renames": testRenamesBeforeTheCopy, "whole-scan": testPurgedMassDeleteSendsNothing, "reset-loss": testResetConfirmsNoLaterLoss, "image-part": testPartEndsTheCompletionOfItsImageInTheBackup,
 	"after-reset": testDeletesAfterAResetAreCounted, "markers-arrive": testWaitingMarkersArrive,
 	"parts-export": testExportCompletesNoOtherParts, "parts-import": testImportCompletesNoOtherParts,
 	"parts-follow": testFollowerCompletesNoOtherParts, "parts-wait": testMarkerWaitsForTheDeleteOfAPart,
+	"revoked-rebuilt": testRebuiltSiteKeepsARevocation, "renames-busy": testRenamesInABusySlide, "renames-partitions": testRenamesAcrossPartitions,
+	"held-expired": testHeldTilesArriveDespiteALifecycleRule, "held-older": testOlderTileUnderACopiedHoldIsReplaced,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {

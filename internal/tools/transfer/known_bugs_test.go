@@ -72,10 +72,17 @@ func testKnownBugLateMetadataUnderALock(p *sitePair) {
 	})
 }
 
-func testKnownBugThirdRenameBeforeTheCopy(p *sitePair) {
-	hasName := p.renameDuringARound(3)
+// The renames outlast the wait of the delete.
+func testKnownBugEndlessRenames(p *sitePair) {
+	p.putTiles(p.main, "renamed", "s0/2")
+	p.copyOnce(nil)
+	stopRenames := p.renameAfterEachRead(formatKeys("s%d/2", 10_000), nil)
+	p.startFollower(nil)
+	p.waitForBackup("the old name is deleted", func(status.Backup) bool { return p.listVersions(p.backup, "")["s0/2"] == "" })
+	stored := p.listVersions(p.backup, "")
+	stopRenames()
 	knownbug.ExpectFailure(p.t, "has no name", func(t *testing.T) {
-		if !hasName {
+		if len(stored) == 0 {
 			t.Error("the backup has no name of the renamed tile")
 		}
 	})

@@ -55,16 +55,17 @@ func sumPixelBytes(files []*file) (size int64) {
 
 // uploadWatchedGroup is uploadGroup without the files that were deleted after an earlier upload.
 func (u *uploader) uploadWatchedGroup(ctx context.Context, slides []*slide) error {
-	tiles, isUploaded := make([][]*file, len(slides)), map[*file]bool{}
+	tiles := make([][]*file, len(slides))
 	var uploaded []*file
 	for index, found := range slides {
 		tiles[index], uploaded = found.listTiles(), append(uploaded, u.findUploadedFiles(ctx, found)...)
 	}
-	for _, member := range uploaded {
-		isUploaded[member] = true
-	}
 	if err := u.runBatches(ctx, uploaded, u.compareFiles); err != nil {
 		return err
+	}
+	// A delete from now on fails this attempt, and the next one skips the slide.
+	for _, member := range uploaded {
+		member.wasUploaded = true
 	}
 	for _, found := range slides {
 		if found.isDeleted = slices.ContainsFunc(found.files, isAbsent); found.isDeleted {
@@ -76,8 +77,11 @@ func (u *uploader) uploadWatchedGroup(ctx context.Context, slides []*slide) erro
 	}
 	err := u.uploadGroup(ctx, slides)
 	for index, found := range slides {
+		if errors.Is(found.getError(), errDeleted) {
+			u.AddNotice("skipped %q, because %v", found.name, errDeleted)
+		}
 		isStored := err == nil && found.getError() == nil && !found.isDeleted
-		if err := u.history.recordFiles(tiles[index], time.Now(), func(member *file) bool { return isStored || member.isSent || isUploaded[member] }); err != nil {
+		if err := u.history.recordFiles(tiles[index], time.Now(), func(member *file) bool { return isStored || member.isSent || member.wasUploaded }); err != nil {
 			u.AddNotice("a restart may upload %q again: %v", found.name, err)
 		}
 	}

@@ -86,6 +86,8 @@ type file struct {
 	isOfChild bool
 	// isSent means that the cluster has acknowledged it.
 	isSent bool
+	// wasUploaded means that the history of a watch has it, so that its absence shows a delete.
+	wasUploaded bool
 	// etag is set once the file has been read.
 	etag string
 	// comparison is the latest answer of the cluster.

@@ -99,7 +99,9 @@ func (u *uploader) compareFiles(ctx context.Context, batch []*file) error {
 	}
 	comparisons, err := u.bucket.CompareETags(ctx, pairs)
 	for index, comparison := range comparisons {
-		batch[index].comparison = comparison
+		if batch[index].comparison = comparison; batch[index].wasUploaded && isAbsent(batch[index]) {
+			batch[index].slide.setError(errDeleted)
+		}
 	}
 	return err
 }

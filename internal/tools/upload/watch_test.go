@@ -61,6 +61,23 @@ func TestWatchDoesNotUploadADeletedSlideAgain(t *testing.T) {
 	gateway.requireKeys(t, "case/1.dcm case/2.dcm case/_SUCCESS case/notes.txt shared/b.svs")
 }
 
+func TestWatchDoesNotUploadASlideThatIsDeletedDuringItsVerification(t *testing.T) {
+	t.Parallel()
+	gateway := startFakeGateway(t)
+	config := Config{Directory: writeNamedFiles(t, "case/1.dcm case/2.dcm"), Watches: true, IsRenamed: true, HistoryDirectory: t.TempDir()}
+	gateway.runUpload(t, config, `completed "case/"`)
+	// The read of the states follows the first comparison.
+	deleteSlide := sync.OnceFunc(func() { gateway.deletePrefix("") })
+	gateway.intercept = func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Query().Has("slide-states") {
+			deleteSlide()
+		}
+		return false
+	}
+	gateway.runUpload(t, config, `ed "case/"`) // It is either skipped or completed.
+	gateway.requireKeys(t, "")
+}
+
 func TestWatchUploadsADeletedSlideOnlyAfterAllPixelsAreReplaced(t *testing.T) {
 	t.Parallel()
 	for name, isRewritten := range map[string]func(key string) bool{

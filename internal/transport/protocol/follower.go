@@ -1,6 +1,10 @@
 package protocol
 
-import "stripeseal/internal/cluster/clustermap"
+import (
+	"time"
+
+	"stripeseal/internal/cluster/clustermap"
+)
 
 // MaxFollowerSize limits the JSON of a clustermap.Follower.
 const MaxFollowerSize = 128 << 10
@@ -35,4 +39,6 @@ type Standby struct {
 	Credentials map[string]clustermap.Credential `json:"credentials,omitempty"`
 	// OnlyRevokes changes nothing, except that it removes the stored credentials that Credentials lacks.
 	OnlyRevokes bool `json:"only_revokes,omitempty"`
+	// SourceFailedOverAt is the clustermap.Backup.FailedOverAt of the source's bucket.
+	SourceFailedOverAt time.Time `json:"source_failed_over_at,omitzero"`
 }

@@ -6,4 +6,4 @@
   A waiting partition now copies its puts in each interval, and advances its `read_until`.
 - **The rate:** each 32 slides of a scan waited by themselves, and that wait used up the scan's share of the cycle. A purge anywhere made every key count as changed, so that it waited again, and was counted after a reset.
   The rounds of a cycle now share one wait, which extends the scan's deadline, and a purge concerns only the keys under its directory.
-- **Test:** `TestFollow/partition-rate` bounds the reads of the feed for a scan of 320 slides beside a purge. It passes on the former code too, whose waits made no request to the source. The copies during a wait have no test of their own.
+- **Test:** `TestFollow/partition-rate` scans 320 slides beside a purge, while the other partition advances only for one wait. It times out on the former code. Its first version only counted reads of the feed, and passed there. The copies during a wait have no test of their own.

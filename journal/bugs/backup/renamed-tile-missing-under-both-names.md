@@ -41,5 +41,16 @@ Only the tester's script covers that.
 - **Fix:** the wait is repeated once, for the time at which the first has ended. A name that vanished before its listing has its successor in that second pass. A single partition now also waits while a shard of the source has not published.
 - **Cost:** one more synced read of the feed in a round with deletes, and with partitions one more interval. Not timed.
 - **Test:** `TestFollow/rename-twice`. It failed before.
-- **Still open: three renames, each before the listing of the last name** (`TestFollow/known-rename`). Each further pass covers one more. No number covers all: the feed has neither contents nor the keys between a range's bounds,
+- **That left three renames open, each before the listing of the last name.** Each further pass covers one more. No number covers all: the feed has neither contents nor the keys between a range's bounds,
   so a name that came and went cannot be told from a writer's temporary file. Waiting for a pass without such a name would stop all deletes beside such a writer.
+
+## Any number of renames
+
+- **The rule:** a delete waits for two consecutive passes in which no partition has *missed a name*. That is a bound of a change that neither the listing nor the destination has, or a listed key that vanishes before its read.
+  If no name was missed in a pass, the name that the tile had at its start was copied. The second pass is needed because the delete of a missed name can be in the next page. Partitions save a counter with `read_until`.
+- **Hidden names:** a name between two other changed keys was no bound. The publisher now makes each of up to 16 deleted keys of a slide a bound. In a larger batch, only the bounds tell.
+- **The old name returns:** after `a`, `b`, `a`, the round deleted `a` although its wait had listed it again. Such a key is now left to the next round.
+- **What stays open, with a proof:** a tile that is renamed forever, each time before its listing, gives the same feed and listings as a deleted tile beside a writer of temporary files. The feed has no contents, so a follower that deletes in the second case deletes in the first.
+  The wait therefore ends after both 8 passes and 4 intervals (`TestFollow/known-rename`). Contents in the feed would tell the two apart, but change the outbox, the log and the clients' wire format. That was not built.
+- **Cost:** one lookup in the destination for each bound that the source lacks. Beside a writer that deletes several new files a second, each round with deletes takes 4 intervals, or about 8 with partitions. Puts continue, but markers and `complete_until` wait.
+- **Tests:** `TestFollow/renames` (2, 3 and 11 renames, and back), `/renames-busy`, `/renames-partitions`, and `TestFeedNamesAFewDeletedKeysBetweenOtherChanges`.

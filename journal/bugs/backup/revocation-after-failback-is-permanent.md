@@ -15,4 +15,11 @@ The exemption now ends when a follower claims a bucket of the credential. A late
 
 The same tester revoked a key at the main site before the reset of a second failback, and that site's failover enabled it again. That was older than the fix above.
 The map now lists the keys that a failover has added (level 4), and only their revocations are forgotten or exempt. A main site that was rebuilt from the backup has all its keys from a failover,
-so its reset still forgets their revocations. Step 4 of the failback repeats them.
+so its reset still forgot their revocations.
+
+## A rebuilt main site
+
+The requests at that site equal those that end a failback: a revocation, a reset, and a follower whose source has the key. Only the time differs: a failback ends after the source's failover.
+A reset now only marks the revocations. The follower sends its source's `failed_over_at` with the credentials, and only those from after it are forgotten (`TestFollow/revoked-rebuilt`).
+That compares the clocks of two sites. If the source's is ahead by more than the pause between steps 3 and 5, the keys stay revoked at the backup, which is the safer error.
+A key that is revoked only at the site that no longer serves cannot be told from step 5, and is still valid at the other site anyway.

@@ -1,0 +1,60 @@
+package transfer
+
+import (
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/monitoring/status"
+)
+
+// The second hold is set while the followers are stopped.
+func testHeldTilesArriveDespiteALifecycleRule(p *sitePair) {
+	ctx, rules := p.t.Context(), []client.LifecycleRule{{IsEnabled: true, Age: 24 * time.Hour}}
+	requireNoError(p.t, p.backup.store.CreateBucket(ctx, p.bucket), p.backup.store.SetBucketLifecycle(ctx, p.bucket, rules))
+	for _, key := range append(formatKeys("first/s%d/tile", 8), formatKeys("second/s%d/tile", 8)...) {
+		_, err := p.main.store.Put(ctx, p.bucket, client.Tile{Key: key, Data: []byte("old"), ModifiedAt: time.Now().Add(-48 * time.Hour)})
+		requireNoError(p.t, err)
+	}
+	for _, name := range []string{"first", "second"} {
+		requireNoError(p.t, p.main.store.SetLegalHolds(ctx, p.bucket, client.LegalHold{Prefix: name + "/", Name: name, Reason: "test"}))
+		var followers []runningFollower
+		for index := range 2 {
+			followers = append(followers, p.startFollower(func(job *Follow) {
+				copyProtections(job)
+				job.Partition = Partition{Index: index, Count: 2}
+			}))
+		}
+		p.waitUntilCurrent()
+		p.requireVersions(name+"/", p.listVersions(p.main, name+"/"))
+		requireNoError(p.t, followers[0].stop(), followers[1].stop())
+	}
+}
+
+// The backup has the state after a forced recovery that has lost the last overwrite before each hold. One tile also has a
+// hold of its own there.
+func testOlderTileUnderACopiedHoldIsReplaced(p *sitePair) {
+	ctx, store := p.t.Context(), p.backup.store
+	p.putTiles(p.main, "held", "a/1", "b/1")
+	holds := []client.LegalHold{{Prefix: "a/", Name: "a", Reason: "test"}, {Prefix: "b/", Name: "b", Reason: "test"}}
+	requireNoError(p.t, p.main.store.SetLegalHolds(ctx, p.bucket, holds...))
+	p.copyOnce(copyProtections)
+	copied, err := store.ListLegalHolds(ctx, p.bucket, "")
+	requireNoError(p.t, err, store.ReleaseLegalHolds(ctx, p.bucket, holds...))
+	p.putTiles(p.backup, "older", "a/1", "b/1")
+	holds[0].Reason, holds[1].Reason = copied[0].Reason, copied[1].Reason
+	own := client.LegalHold{Prefix: "b/", Name: "own", Reason: "test"}
+	requireNoError(p.t, store.SetLegalHolds(ctx, p.bucket, append(holds, own)...))
+	before, err := store.ListLegalHolds(ctx, p.bucket, "")
+	requireNoError(p.t, err)
+	p.resetBackup()
+	p.startFollower(copyProtections)
+	p.waitForBackup("the held tile arrives", func(status.Backup) bool {
+		return p.listVersions(p.backup, "")["a/1"] == p.listVersions(p.main, "")["a/1"]
+	})
+	if after, err := store.ListLegalHolds(ctx, p.bucket, ""); err != nil || len(after) < 2 || after[len(after)-2].Version != before[1].Version {
+		p.t.Fatalf("the backup has the holds %+v and error %v, expected that the hold b is unchanged", after, err)
+	}
+	requireNoError(p.t, store.ReleaseLegalHolds(ctx, p.bucket, own))
+	p.requireMirror()
+	p.requireHolds("a", "b")
+}
