@@ -160,6 +160,8 @@ type FollowerProgress struct {
 	MissedNameCount uint64 `json:"missed_name_count,omitempty"`
 	// ComparedHoldVersion is the last LegalHold.Version of this cluster under which the process has copied the expired tiles.
 	ComparedHoldVersion uint64 `json:"compared_hold_version,omitempty"`
+	// ComparedRetention is the same for the bucket's retention.
+	ComparedRetention time.Duration `json:"compared_retention,omitempty"`
 	// Deletes means that the process runs with --delete.
 	Deletes bool `json:"deletes,omitempty"`
 	// Suspension, unless empty, is why the process neither deletes tiles nor replaces newer ones.

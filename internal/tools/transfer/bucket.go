@@ -128,7 +128,7 @@ func (i *bucketImporter) loadPolicy(ctx context.Context) error {
 		}
 	}
 	i.policy = copyPolicy{overwritesNewer: i.OverwritesNewer || i.Deletes, bucket: i.Destination.Bucket, lifecycle: bucket.Lifecycle}
-	i.policy.hasRetention = bucket.Policy.Retention > 0
+	i.policy.hasRetention, i.policy.retention = bucket.Policy.Retention > 0, bucket.Policy.Retention
 	if len(bucket.Lifecycle) > 0 {
 		i.policy.holds, err = i.listHolds(ctx)
 	}

@@ -80,6 +80,7 @@ type copyPolicy struct {
 	overwritesNewer bool
 	// hasRetention means that the destination dates each copy by its arrival.
 	hasRetention bool
+	retention    time.Duration
 	// failoverCopiedUntil, unless zero, means that the destination followed the source until this time, and has failed over.
 	failoverCopiedUntil time.Time
 	// sourceFailedOverAt, unless zero, means that the source followed the destination, and failed over at this time.
@@ -111,7 +112,8 @@ func (p copyPolicy) decideCopy(planned objectCopy, existing *client.Info, now ti
 		}
 	}
 	// Every run would copy such a tile again, for the rule to delete it.
-	if p.holds.Find(p.bucket, planned.key) == nil && p.isExpired(planned.key, listed.ModifiedAt, now) {
+	isRetained := p.hasRetention && now.Sub(listed.ModifiedAt) < p.retention
+	if !isRetained && p.holds.Find(p.bucket, planned.key) == nil && p.isExpired(planned.key, listed.ModifiedAt, now) {
 		return decisionExpired
 	}
 	return decisionCopy

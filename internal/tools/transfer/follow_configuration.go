@@ -125,7 +125,7 @@ func (f *follower) checkCopies(ctx context.Context) error {
 // revokes credentials.
 func (f *follower) copyConfiguration(ctx context.Context, completeUntil time.Time) error {
 	isFirst, isSuspended := f.Partition.Index == 0, f.progress.Suspension != ""
-	if !f.isCopied(CopyHolds) && (!isFirst || !f.isCopied(CopySettings) && !f.isCopied(CopyCredentials)) {
+	if !f.isCopied(CopyHolds) && !f.isCopied(CopySettings) && (!isFirst || !f.isCopied(CopyCredentials)) {
 		return nil
 	}
 	// A hold that the first partition sets after this listing must not pass for one that the source has released.
@@ -142,6 +142,9 @@ func (f *follower) copyConfiguration(ctx context.Context, completeUntil time.Tim
 		return err
 	}
 	err = f.runAsOwner(ctx, func(ctx context.Context) error {
+		if holdError == nil {
+			holdError = f.planHeldComparison(ctx, indexHolds(storedHolds), &source)
+		}
 		if f.isCopied(CopyHolds) && holdError == nil {
 			holdError = f.copyHolds(ctx, storedHolds, source.LegalHolds, completeUntil)
 		}

@@ -8,30 +8,34 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/tools/s3client"
 )
 
-// Until a hold is in force in the destination, its lifecycle rules expire the old tiles under it, and a round copies none
-// of them. So each partition compares those tiles once more after the hold has arrived.
+// Until a hold or a retention is in force in the destination, its lifecycle rules expire the old tiles under it, and a round
+// copies none of them. So each partition compares those tiles once more after that protection has arrived.
 
 // heldComparison is the state of those comparisons.
 type heldComparison struct {
 	// previousUntil has the follower's CompleteUntil from before each hold whose comparison has not ended, by getHoldIdentity.
+	// The zero key stands for the retention.
 	previousUntil map[client.LegalHold]time.Time
 	// prefixes is the rest of the running comparison, and cursor continues the listing of the first one.
 	prefixes []string
 	cursor   string
-	// version is the clustermap.FollowerProgress.ComparedHoldVersion after that comparison.
-	version uint64
+	// These are the ComparedHoldVersion and the ComparedRetention of the progress after that comparison.
+	version   uint64
+	retention time.Duration
 }
 
-// planHeldComparison precedes the changes of the destination's holds in a round.
-func (f *follower) planHeldComparison(ctx context.Context, stored map[client.LegalHold]client.LegalHold, sourceHolds []client.LegalHold) error {
-	held := &f.heldComparison
-	uncompared := slices.DeleteFunc(slices.Clone(sourceHolds), func(hold client.LegalHold) bool {
+// planHeldComparison precedes the changes of the destination's holds and settings in a round.
+func (f *follower) planHeldComparison(ctx context.Context, stored map[client.LegalHold]client.LegalHold, source *s3client.Configuration) error {
+	held, retention := &f.heldComparison, source.Bucket.Policy.Retention
+	uncompared := slices.DeleteFunc(slices.Clone(source.LegalHolds), func(hold client.LegalHold) bool {
 		copied, isStored := stored[getHoldIdentity(hold)]
-		return isStored && copied.Version <= f.progress.ComparedHoldVersion
+		return !f.isCopied(CopyHolds) || isStored && copied.Version <= f.progress.ComparedHoldVersion
 	})
-	if len(uncompared) == 0 {
+	hasNewRetention := f.isCopied(CopySettings) && f.progress.Suspension == "" && retention > f.progress.ComparedRetention
+	if len(uncompared) == 0 && !hasNewRetention {
 		held.previousUntil = nil
 		return nil
 	}
@@ -39,27 +43,41 @@ func (f *follower) planHeldComparison(ctx context.Context, stored map[client.Leg
 	if err != nil {
 		return err
 	}
-	previousUntil, isRunning := map[client.LegalHold]time.Time{}, len(held.prefixes) > 0
-	for _, hold := range uncompared {
-		identity := getHoldIdentity(hold)
-		mayExpire := slices.ContainsFunc(bucket.Lifecycle, func(rule client.LifecycleRule) bool {
-			return rule.IsEnabled && clustermap.ArePrefixesNested(rule.Prefix, hold.Prefix)
-		})
-		if earlier, isKnown := held.previousUntil[identity]; mayExpire && isKnown {
-			previousUntil[identity] = earlier
-		} else if mayExpire {
-			previousUntil[identity] = f.progress.CompleteUntil
-		}
-		if copied, isStored := stored[identity]; isStored && !isRunning {
-			if held.version = max(held.version, copied.Version); mayExpire {
-				held.prefixes = append(held.prefixes, hold.Prefix)
+	previousUntil, isIdle := map[client.LegalHold]time.Time{}, len(held.prefixes) == 0
+	addProtection := func(identity client.LegalHold, hasArrived bool) {
+		for _, rule := range bucket.Lifecycle {
+			if !rule.IsEnabled || !clustermap.ArePrefixesNested(rule.Prefix, identity.Prefix) {
+				continue
+			}
+			earlier, isKnown := held.previousUntil[identity]
+			if previousUntil[identity] = earlier; !isKnown {
+				previousUntil[identity] = f.progress.CompleteUntil
+			}
+			if hasArrived && isIdle {
+				held.prefixes = append(held.prefixes, max(rule.Prefix, identity.Prefix))
 			}
 		}
 	}
+	for _, hold := range uncompared {
+		copied, isStored := stored[getHoldIdentity(hold)]
+		if addProtection(getHoldIdentity(hold), isStored); isIdle {
+			held.version = max(held.version, copied.Version)
+		}
+	}
+	if hasArrived := bucket.Policy.Retention >= retention; hasNewRetention {
+		if addProtection(client.LegalHold{}, hasArrived); hasArrived && isIdle {
+			held.retention = retention
+		}
+	}
 	if held.previousUntil = previousUntil; len(held.prefixes) == 0 {
-		f.progress.ComparedHoldVersion = max(f.progress.ComparedHoldVersion, held.version)
+		f.finishHeldComparison()
 	}
 	return nil
+}
+
+func (f *follower) finishHeldComparison() {
+	f.progress.ComparedHoldVersion = max(f.progress.ComparedHoldVersion, f.heldComparison.version)
+	f.progress.ComparedRetention = max(f.progress.ComparedRetention, f.heldComparison.retention)
 }
 
 // compareHeldTiles advances the running comparison until deadline, but at least once.
@@ -79,7 +97,7 @@ func (f *follower) compareHeldTiles(ctx context.Context, deadline time.Time) err
 			held.prefixes, held.cursor = held.prefixes[1:], ""
 		}
 		if len(held.prefixes) == 0 {
-			f.progress.ComparedHoldVersion = held.version
+			f.finishHeldComparison()
 		}
 	}
 	return nil

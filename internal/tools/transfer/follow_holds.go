@@ -62,9 +62,6 @@ func (f *follower) copyHolds(ctx context.Context, storedHolds, sourceHolds []cli
 	}
 	sourceTag := fmt.Sprintf("%s%016x, set ", holdTagPrefix, xxh3.HashString(fmt.Sprint(cursor.Identity)))
 	stored, source := indexHolds(storedHolds), indexHolds(sourceHolds)
-	if err := f.planHeldComparison(ctx, stored, sourceHolds); err != nil {
-		return err
-	}
 	if f.Partition.Index == 0 {
 		err = f.setHolds(ctx, sourceTag, stored, sourceHolds, completeUntil)
 	} else {

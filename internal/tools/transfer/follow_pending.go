@@ -31,6 +31,7 @@ type checkpoint struct {
 	completeUntil       time.Time
 	isComparing         bool
 	comparedHoldVersion uint64
+	comparedRetention   time.Duration
 	// scans is nil unless the round is one of a delete scan.
 	scans []clustermap.DeleteScan
 }
@@ -39,7 +40,7 @@ func (f *follower) newCheckpoint(isScan bool) *checkpoint {
 	f.pending.checkpointCount++
 	start := &checkpoint{
 		number: f.pending.checkpointCount, cursor: f.progress.Cursor, completeUntil: f.progress.CompleteUntil, isComparing: f.progress.IsComparing,
-		comparedHoldVersion: f.progress.ComparedHoldVersion,
+		comparedHoldVersion: f.progress.ComparedHoldVersion, comparedRetention: f.progress.ComparedRetention,
 	}
 	if isScan {
 		start.scans = f.progress.DeleteScans
@@ -63,7 +64,7 @@ func (p *checkpointPair) addCheckpoint(added *checkpoint) {
 func (p *checkpointPair) rewindProgress(progress *clustermap.FollowerProgress) {
 	if p.feed != nil {
 		progress.Cursor, progress.CompleteUntil, progress.IsComparing = p.feed.cursor, p.feed.completeUntil, p.feed.isComparing
-		progress.ComparedHoldVersion = p.feed.comparedHoldVersion
+		progress.ComparedHoldVersion, progress.ComparedRetention = p.feed.comparedHoldVersion, p.feed.comparedRetention
 	}
 	if p.scan != nil {
 		progress.DeleteScans = p.scan.scans

@@ -21,7 +21,9 @@ func testRebuiltSiteKeepsARevocation(p *sitePair) {
 		source.administer(p.t, control.AdminRequest{Action: control.CreateCredential, AccessKey: followerKey, Credential: credential})
 	}
 	failOver := func(pair *sitePair) string {
-		pair.copyOnce(func(job *Follow) { job.Copies, job.Source = []Copy{CopyCredentials}, pair.openSource(followerKey, credential.SecretKey) })
+		pair.copyOnce(func(job *Follow) {
+			job.Copies, job.Source = []Copy{CopyCredentials}, pair.openSource(followerKey, credential.SecretKey)
+		})
 		return pair.backup.runCommand(p.t, "backup", "failover", "--bucket", p.bucket)
 	}
 	revoke := func(accessKey string) {

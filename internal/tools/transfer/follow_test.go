@@ -57,7 +57,7 @@ var followTests = map[string]func(*sitePair){
 	"parts-export": testExportCompletesNoOtherParts, "parts-import": testImportCompletesNoOtherParts,
 	"parts-follow": testFollowerCompletesNoOtherParts, "parts-wait": testMarkerWaitsForTheDeleteOfAPart,
 	"revoked-rebuilt": testRebuiltSiteKeepsARevocation, "renames-busy": testRenamesInABusySlide, "renames-partitions": testRenamesAcrossPartitions,
-	"held-expired": testHeldTilesArriveDespiteALifecycleRule, "held-older": testOlderTileUnderACopiedHoldIsReplaced,
+	"held-expired": testHeldTilesArriveDespiteALifecycleRule, "retained-expired": testRetainedTilesArriveDespiteALifecycleRule, "held-older": testOlderTileUnderACopiedHoldIsReplaced,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {
