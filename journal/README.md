@@ -235,6 +235,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 - [The backup's copy of the audit log kept a purged name](bugs/backup/audit-copy-keeps-purged-name.md)
 - [`complete_until` passes changes that the backup lacks](bugs/backup/complete-until-passes-unfinished-work.md)
+- [A copied hold denied the copy of its own tiles](bugs/backup/copied-hold-denies-its-own-tiles.md)
 - [A copied purge erases a tile that is deleted while it runs](bugs/backup/copied-purge-erases-later-delete.md)
 - [A copied purge ran before the deletes that the backup's retention had denied](bugs/backup/copied-purge-precedes-denied-deletes.md)
 - [The failback to a rebuilt main site drops every legal hold](bugs/backup/failback-drops-legal-holds.md)
@@ -245,6 +246,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A follower without a cursor deletes what a replaced source lacks](bugs/backup/follower-without-cursor-mirrors-any-source.md)
 - [Followers in both directions delete new tiles at both sites](bugs/backup/followers-in-a-cycle.md)
 - [A longer grace time of the main site stopped the backup](bugs/backup/grace-time-is-copied-once.md)
+- [The backup got a hold, but none of its old tiles](bugs/backup/held-tiles-expire-before-their-hold.md)
 - [An outage during Zarr's grace time stops the backup for the whole retention](bugs/backup/late-zarr-metadata-stops-backup.md)
 - [A mass delete empties the backup without a suspension](bugs/backup/mass-delete-guard-estimates.md)
 - [Puts in the root suspend a follower that copies numbered directories under a prefix](bugs/backup/numbered-directories-under-a-prefix.md)
@@ -382,6 +384,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An abandoned marker completed an image whose descriptor or named level had changed since](bugs/completion/abandoned-marker-ignores-image-parts.md)
 - [The expiry of indexed descriptors left their images complete](bugs/completion/expired-descriptor-ends-no-completion.md)
 - [A restarted reader of the feed missed deletes](bugs/completion/feed-readers-missed-deletes.md)
+- [Four errors of the feed's readers](bugs/completion/feed-readers-small-errors.md)
 - [`upgrade finalize` completed slides whose tiles had been deleted](bugs/completion/finalization-completed-slides-after-deletes.md)
 - [`changes --from-now` saved no cursor if its first job failed](bugs/completion/from-now-saves-no-cursor.md)
 - [`upload` accepted an IIIF pyramid without a tiny edge tile, and a cut ImageJ TIFF](bugs/completion/iiif-edge-tile-and-imagej-stack.md)
@@ -406,6 +409,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [`upload --watch` never uploaded some slides](bugs/completion/watch-is-starved.md)
 - [`upload --watch` uploaded a purged slide again after one file had changed](bugs/completion/watch-uploads-erased-slide-after-edit.md)
 - [`upload --watch` uploaded an erased slide again](bugs/completion/watch-uploads-erased-slide.md)
+- [A restarted `upload --watch` sent a slide again that was deleted while it verified it](bugs/completion/watch-uploads-slide-deleted-during-its-check.md)
 
 ### devices
 

@@ -257,13 +257,14 @@ func (f *follower) copyChanges(ctx context.Context) (hasMore bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	// The status must name a slide before any of its changes arrives. The save also stops a process that was replaced.
+	// A wait of the last round has examined the first changes already.
 	unexamined := page.Changes
 	if f.progress.Cursor == f.roundCursor {
 		unexamined = unexamined[min(f.later.changeCount, len(unexamined)):]
 	}
 	f.isCopying, f.roundCursor, f.later = true, page.Cursor, laterChanges{cursor: page.Cursor, localities: map[string]bool{}, listed: keySet{}}
 	f.later.missedNameCount = f.sumMissedNames()
+	// The status must name a slide before any of its changes arrives. The save also stops a process that was replaced.
 	if f.addIncomplete(page.Changes); len(page.Changes) > 0 || len(f.Copies) > 0 {
 		if err := f.saveProgress(ctx); err != nil {
 			return false, err
