@@ -52,6 +52,7 @@ The rows are those of section 6 of the known bugs at 35b706de, and each exceptio
 | Trickles | Proof: a durable delete takes 12 KiB every 2 minutes. | [Entry](space/writes-outside-the-budget.md) |
 | A small shard's first wave | Fixed | [Entry](space/first-wave-of-a-small-shard.md) |
 | Large keys and attributes | Proof from 20% of the tile at 3+2. From 15 to 20%: two failed attempts. | [Entry](recovery/budget-starves-checkpoints.md) |
+| Large attributes and restarts | Failed attempt: it lowered 2.32x to 2.21x, but could leak a purged key. | [Entry](checkpoints/restart-forces-a-base.md) |
 | A directory for each tiny tile | Proof under 320 bytes, and failed attempts up to 500 | [Entry](space/directory-per-tile-checkpoints.md) |
 | Overwritten tiles that are smaller than their keys | Proof: they are a case of large keys. | [Entry](space/overwritten-segments-outlive-reclaim-time.md) |
 | Multipart overwrites without `read` | Fixed | [Entry](large-objects/write-only-multipart-overwrites.md) |
@@ -73,7 +74,7 @@ The rows are those of section 6 of the known bugs at 35b706de, and each exceptio
 | Issue | State |
 |---|---|
 | A refused large object counts as logical bytes | Not tried. Its pieces were written, and taking them back changes the result of an apply. |
-| A fragmented reserve; the reads of a rebuild | [Proofs](space/reserve-and-rebuild-overheads.md) |
+| A fragmented reserve; the reads of a rebuild | Not tried; [why they are hard](space/reserve-and-rebuild-overheads.md) |
 | A sampler inside a viewport gets its priority | Not tried |
 
 ## Contradictions
