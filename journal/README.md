@@ -283,6 +283,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [An overwrite freed the segments that the last checkpoint names](bugs/checkpoints/overwrite-frees-checkpointed-segments.md)
 - [A rebalance left checkpoints with two parity chunks (B18)](bugs/checkpoints/rebalance-skips-checkpoint-parity.md)
 - [A restart caused a needless checkpoint](bugs/checkpoints/replay-dates-changes-by-batch.md)
+- [A restart under large records rewrites the whole checkpoint (open)](bugs/checkpoints/restart-forces-a-base.md)
 - [A split's child stopped reclaiming after a large delete](bugs/checkpoints/split-child-loses-its-earnings.md)
 - [A recovery used an uncommitted checkpoint whose segments a full cluster had freed](bugs/checkpoints/uncommitted-checkpoint-names-freed-segments.md)
 

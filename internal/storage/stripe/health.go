@@ -28,6 +28,10 @@ type nodeHealth struct {
 	probeLatency time.Duration
 	// writeRelay is 0, or the node through which chunks go until the next direct answer.
 	writeRelay clustermap.NodeID
+	// writeLostAt is when the last direct chunk write failed as unreachable, or 0 if it did not.
+	writeLostAt time.Duration
+	// Until relayRequiredUntil, a direct answer does not show that chunks pass.
+	relayRequiredUntil time.Duration
 
 	failingUntil, slowUntil time.Duration
 	// rankedEpoch is the node's StorageEpoch at the last getWriteRank, or 0.
@@ -84,7 +88,8 @@ func (h *health) recordResult(id clustermap.NodeID, err error) {
 			node.isUnresponsive, node.failingUntil = true, now+avoidanceTime
 			return
 		}
-		node.isUnresponsive, node.respondedAt, node.writeRelay = false, now, 0
+		node.isUnresponsive, node.respondedAt = false, now
+		node.endWriteRelay(now)
 	})
 }
 

@@ -34,7 +34,8 @@ func (s *store) getUnresponsiveDuration(node *clustermap.Node) (silence time.Dur
 			}
 			s.health.updateNode(node.ID, func(observed *nodeHealth, now time.Duration) {
 				if observed.isProbing = false; err == nil {
-					observed.reachedAt, observed.probeLatency, observed.writeRelay = now, now-observed.probedAt, 0
+					observed.reachedAt, observed.probeLatency = now, now-observed.probedAt
+					observed.endWriteRelay(now)
 				}
 			})
 		})

@@ -123,7 +123,7 @@ func (w *stripeWrite) getReserveCause() device.Cause {
 // such a check.
 func (s *store) probeFailingNodes(writes []chunkWrite, cause device.Cause, urgency Urgency) error {
 	for _, write := range writes {
-		if s.health.getWriteRank(write.node, cause) != rankFailing && s.getWriteRelay(write.node) == nil {
+		if s.health.getWriteRank(write.node, cause) != rankFailing && s.getWriteRelay(write.node) == nil && !s.requiresWriteRelay(write.node) {
 			continue
 		}
 		if urgency == Immediate && !s.health.getNode(write.node.ID).hasAnsweredSinceFailure() {

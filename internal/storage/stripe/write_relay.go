@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"errors"
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -10,6 +11,34 @@ import (
 // In a partial partition, a background stripe can need a node that is up and that this one cannot reach: in a small
 // cluster, or within the rack limit. Its chunk then goes through another node. Without seals the journals would fill, and
 // stop the puts of every shard that shares one.
+
+// A link with a wrong MTU passes probes and loses chunks. It is avoided for requiredRelayTime.
+const requiredRelayTime = time.Minute
+
+// endWriteRelay follows a direct answer.
+func (n *nodeHealth) endWriteRelay(now time.Duration) {
+	if now >= n.relayRequiredUntil {
+		n.writeRelay = 0
+	}
+}
+
+func (s *store) requiresWriteRelay(node *clustermap.Node) bool {
+	return s.Scheduler.Now() < s.health.getNode(node.ID).relayRequiredUntil
+}
+
+// recordDirectWrite requires a relay after the loss of a chunk that was sent although the previous one was lost, because
+// the node had answered in between. before is the node's state when the chunk was sent.
+func (h *health) recordDirectWrite(id clustermap.NodeID, before nodeHealth, err error) {
+	h.updateNode(id, func(node *nodeHealth, now time.Duration) {
+		if !isUnreachable(err) {
+			node.writeLostAt = 0
+			return
+		}
+		if node.writeLostAt = now; before.writeLostAt > 0 && max(before.respondedAt, before.reachedAt) > before.writeLostAt {
+			node.relayRequiredUntil = now + requiredRelayTime
+		}
+	})
+}
 
 // connectForWrite probes node. If there is no direct path, it looks for a relay, which callWriteDestination uses afterwards.
 func (s *store) connectForWrite(node *clustermap.Node) error {
@@ -21,7 +50,7 @@ func (s *store) connectForWrite(node *clustermap.Node) error {
 		s.setWriteRelay(node, 0)
 	}
 	err := s.callNode(node.ID, func() error { return s.probeNode(node) })
-	if !isUnreachable(err) {
+	if !isUnreachable(err) && !s.requiresWriteRelay(node) {
 		return err
 	}
 	// Each stripe tries one relay, so that a node which has really failed delays it by only one more probe.
@@ -67,7 +96,14 @@ func (s *store) getWriteRelay(node *clustermap.Node) *clustermap.Node {
 // callWriteDestination is callNode for a chunk write. The result of a relayed one says nothing about the direct path.
 func (s *store) callWriteDestination(node *clustermap.Node, send func(destination chunkstore.Client) error) error {
 	if relay := s.getWriteRelay(node); relay != nil {
-		return s.retryWhileBusy(func() error { return send(s.Chunks.NewRelayed(relay.Address).BindNode(node)) })
+		err := s.retryWhileBusy(func() error { return send(s.Chunks.NewRelayed(relay.Address).BindNode(node)) })
+		if err != nil && !errors.Is(err, chunkstore.ErrFull) && !errors.Is(err, chunkstore.ErrBusy) {
+			s.setWriteRelay(node, 0) // The relay's links may lose chunks too.
+		}
+		return err
 	}
-	return s.callNode(node.ID, func() error { return send(s.Chunks.BindNode(node)) })
+	before := s.health.getNode(node.ID)
+	err := s.callNode(node.ID, func() error { return send(s.Chunks.BindNode(node)) })
+	s.health.recordDirectWrite(node.ID, before, err)
+	return err
 }

@@ -37,6 +37,7 @@ type Network struct {
 	endpoints    map[string]*Endpoint
 	faults       Faults
 	isBlocked    map[link]bool
+	maxBodySizes map[link]int
 	isIsolated   map[string]bool
 	baseLatency  time.Duration
 	extraLatency map[string]time.Duration
@@ -53,6 +54,7 @@ func New(world *sim.World) *Network {
 		world:        world,
 		endpoints:    map[string]*Endpoint{},
 		isBlocked:    map[link]bool{},
+		maxBodySizes: map[link]int{},
 		isIsolated:   map[string]bool{},
 		extraLatency: map[string]time.Duration{},
 		resetCounts:  map[link]int{},

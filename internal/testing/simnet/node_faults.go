@@ -69,7 +69,19 @@ func (n *Network) isRefused(path link) bool {
 	return receiver != nil && receiver.RefusesInbound && path.from != path.to
 }
 
+// LimitBodySize is NodeFaults.MaxBodySize for the links between two groups of addresses.
+func (n *Network) LimitBodySize(left, right []string, maxBodySize int) {
+	for _, leftAddress := range left {
+		for _, rightAddress := range right {
+			n.maxBodySizes[link{leftAddress, rightAddress}], n.maxBodySizes[link{rightAddress, leftAddress}] = maxBodySize, maxBodySize
+		}
+	}
+}
+
 func (n *Network) isOversized(path link, bodySize int) bool {
+	if maxBodySize := n.maxBodySizes[path]; maxBodySize > 0 && bodySize > maxBodySize {
+		return true
+	}
 	return n.hasFaultyEnd(path, func(node *faultyNode) bool { return node.MaxBodySize > 0 && bodySize > node.MaxBodySize })
 }
 

@@ -9,3 +9,11 @@
 - **Cost.** A seal that needs a dead node, which is still up in the map, fails after two probes instead of one. A relay of version 3 refuses writes.
 - **Not covered.** Direct seals are staged instead. Repairs, frees and surveys wait for the link, so the health is `degraded` meanwhile.
   The tester also saw a gateway refuse a shard of which it reached only two replicas, both cut from the leader: only replicas relay requests. That was not changed.
+
+## Links that lose only large packets
+
+- **Found by** the same tester, after that fix: with a wrong MTU between two racks, puts still got 503.
+- **Cause.** The small probe passed, so no relay was chosen, and each direct answer ended one.
+- **Fix.** A second lost chunk, which was sent after the node had answered again, requires a relay for a minute. A relay that loses a chunk is replaced.
+- **Test.** The variants with large bodies fail on seeds 1 to 3 without it, and pass on 1 to 4. The tester's script put 1,408 MB without an error in two of two runs, at 1.71x.
+- **Cost.** One direct chunk is lost each minute for each such link. A flapping node can get its chunks through a relay for that long.
