@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/tools/s3client"
 )
@@ -93,8 +94,33 @@ func (i *bucketImporter) copyImageParts(ctx context.Context, slides []string) er
 func (i *bucketImporter) copyAgain(ctx context.Context, slides []string) error {
 	if err := i.copyImageParts(ctx, slides); err != nil {
 		return err
+	} else if err := i.deleteAbsentParts(ctx, slides); err != nil {
+		return err
 	}
 	return i.copyListings(ctx, slices.DeleteFunc(slides, isZarr), i.listSlide, isTileOfSlide)
+}
+
+// deleteAbsentParts deletes the parts of slides that the source lacks, because the process of their partition may run later.
+func (i *bucketImporter) deleteAbsentParts(ctx context.Context, slides []string) error {
+	// deleteAbsentTiles has reported why it deletes nothing.
+	if !i.Deletes || i.Partition.Count <= 1 || i.checkDeletesAllowed(ctx) != nil {
+		return ctx.Err()
+	}
+	var absentKeys []string
+	for _, slide := range slides {
+		var stored []string
+		root := i.SourceLocation.Prefix
+		if err := visitStoredParts(ctx, i.store, i.Destination, root, slide, func(info *client.Info) { stored = append(stored, info.Key[len(root):]) }); err != nil {
+			return err
+		}
+		for batch := range slices.Chunk(stored, s3client.MaxBatchKeyCount) {
+			keys, err := i.selectAbsent(ctx, batch)
+			if absentKeys = append(absentKeys, keys...); err != nil {
+				return err
+			}
+		}
+	}
+	return i.deleteAfterCopy(ctx, slices.Compact(slices.Sorted(slices.Values(absentKeys))))
 }
 
 // copyListings copies the entries that list yields for each of slides, and that isSelected accepts, apart from markers.

@@ -144,17 +144,21 @@ func (r *round) deleteGroup(ctx context.Context, listedKeys []string) error {
 	if err := r.copyLaterChanges(ctx); err != nil {
 		return err
 	}
-	// Another partition may copy a later marker meanwhile.
-	if err := runWithFenceCheck(ctx, func() error {
-		absent, err := r.confirmAbsent(ctx, markers)
-		if err == nil && len(absent) < len(markers) {
-			err = errors.New("the source has put a marker again during its delete")
-		}
-		return err
-	}, func(ctx context.Context) error { return r.deleteKeys(ctx, markers) }); err != nil {
+	if err := r.deleteSharedKeys(ctx, markers); err != nil {
 		return err
 	}
 	return r.deleteUnlessRenamed(ctx, keys)
+}
+
+// deleteSharedKeys is deleteKeys for keys of which another partition may copy a later version meanwhile.
+func (r *round) deleteSharedKeys(ctx context.Context, keys []string) error {
+	return runWithFenceCheck(ctx, func() error {
+		absent, err := r.confirmAbsent(ctx, keys)
+		if err == nil && len(absent) < len(keys) {
+			err = errors.New("the source has put a marker or a part of an image again during its delete")
+		}
+		return err
+	}, func(ctx context.Context) error { return r.deleteKeys(ctx, keys) })
 }
 
 func (r *round) getRelativeKeys(keys []string) []string {

@@ -11,9 +11,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/tools/s3client"
-	"stripeseal/internal/transport/protocol"
 )
 
 // This file makes a round the slideCopier of its last step.
@@ -54,8 +52,8 @@ func (r *round) listPartEntries(ctx context.Context, slide string) iter.Seq2[[]s
 	return r.importer.listChangedObjects(ctx, parts, keySet{})
 }
 
-// addStoredParts adds the destination's parts of slide in this partition to ranges. It leaves the marker pending if another
-// partition has yet to delete a part, since no change of this partition follows that delete.
+// addStoredParts adds the destination's parts of slide in this partition to ranges, and deletes those of other partitions
+// that the source lacks. Their owners may have no change that names them, and no change of this partition follows their deletes.
 func (r *round) addStoredParts(ctx context.Context, slide string, ranges *rangeSet) error {
 	localities, others := map[string]bool{}, r.newRangeSet()
 	err := visitStoredParts(ctx, r.store, r.Destination, r.SourceLocation.Prefix, slide, func(info *client.Info) {
@@ -70,36 +68,15 @@ func (r *round) addStoredParts(ctx context.Context, slide string, ranges *rangeS
 			target.addRange(locality, "", "")
 		}
 	})
-	if err != nil {
+	if err != nil || len(others.ranges) == 0 {
 		return err
 	}
-	owners := map[int]clustermap.FollowerProgress{}
-	return r.visitAbsentKeys(ctx, others.ranges, keySet{}, func(ctx context.Context, keys []string) (err error) {
-		for _, key := range keys {
-			index := r.findPartition(key)
-			if _, isRead := owners[index]; !isRead {
-				if owners[index], err = r.readPartitionProgress(ctx, index); err != nil {
-					return err
-				}
-			}
-			owner := owners[index]
-			isProtected := slices.ContainsFunc(owner.ProtectedDirectories, func(directory string) bool { return strings.HasPrefix(key, directory) })
-			if r.Deletes && owner.Suspension == "" && !isProtected && isPartOfImage(key, slide) {
-				r.importer.AddFailure(slide+tile.CompletionMarker, errOtherPartition)
-				break
-			}
-		}
-		return nil
-	})
-}
-
-// findPartition returns the index of the partition that has key.
-func (f *follower) findPartition(key string) int {
-	filter := protocol.ChangeFilter{PartitionCount: f.Partition.Count}
-	for !filter.IsInPartition(key) {
-		filter.PartitionIndex++
+	// A comparison deletes nothing, so the retry of the marker does.
+	r.hasWaitingPart = r.isListing && r.mayDelete()
+	if err = r.deleteRanges(ctx, others.ranges, keySet{}); r.hasWaitingPart {
+		r.importer.AddFailure(slide+tile.CompletionMarker, errOtherPartition)
 	}
-	return filter.PartitionIndex
+	return err
 }
 
 // copyRelatedKeys leaves a marker pending until other partitions have copied their parts of its slide.

@@ -92,7 +92,11 @@ func (r *round) deleteUnlessRenamed(ctx context.Context, keys []string) error {
 		return err
 	}
 	// A tile can get its old name back during the wait. A later round has that change, and any further delete.
-	return r.deleteKeys(ctx, slices.DeleteFunc(keys, r.later.listed.contains))
+	keys = slices.DeleteFunc(keys, r.later.listed.contains)
+	if slices.ContainsFunc(keys, func(key string) bool { return !r.ownsKey(key) }) {
+		return r.deleteSharedKeys(ctx, keys)
+	}
+	return r.deleteKeys(ctx, keys)
 }
 
 // waitForNewNames follows copyLaterChanges, and sets laterChanges.uncopied. The keys that were absent at one time share a wait.

@@ -41,6 +41,8 @@ type round struct {
 	// foundCount is the source's tiles in the changed ranges.
 	foundCount       int64
 	isCopyingMarkers bool
+	// hasWaitingPart means that the delete of another partition's key waits.
+	hasWaitingPart bool
 
 	mutex sync.Mutex
 	// unsettled is the keys that the running pass has passed to bucketImporter.onUnsettled.
@@ -75,6 +77,9 @@ func (f *follower) newRound(ctx context.Context, plan roundPlan) (*round, error)
 }
 
 func (r *round) addUnsettled(key string) {
+	if !r.ownsKey(key) {
+		return // Its own partition has that change.
+	}
 	// Only the first step of a round collects markers.
 	if r.isCopyingMarkers && tile.IsCompletionMarker(key) {
 		r.addFailure(key, errUnsettled)
@@ -95,6 +100,7 @@ func (r *round) addFailure(key string, err error) {
 		key = replaceDirectory(key, r.Destination.Prefix, r.SourceLocation.Prefix)
 	}
 	if !r.ownsKey(key) {
+		r.hasWaitingPart = r.hasWaitingPart || errors.Is(err, errWaiting)
 		return // Its own partition retries it.
 	}
 	r.progress.HasFailedPut = r.progress.HasFailedPut || isFailedPut(key, err)

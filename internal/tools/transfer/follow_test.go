@@ -55,8 +55,9 @@ var followTests = map[string]func(*sitePair){
 	"rename-fails": testRenameWhoseCopyFails, "renames": testRenamesBeforeTheCopy, "whole-scan": testPurgedMassDeleteSendsNothing, "reset-loss": testResetConfirmsNoLaterLoss, "image-part": testPartEndsTheCompletionOfItsImageInTheBackup,
 	"after-reset": testDeletesAfterAResetAreCounted, "markers-arrive": testWaitingMarkersArrive,
 	"parts-export": testExportCompletesNoOtherParts, "parts-import": testImportCompletesNoOtherParts,
-	"parts-follow": testFollowerCompletesNoOtherParts, "parts-wait": testMarkerWaitsForTheDeleteOfAPart,
-	"revoked-rebuilt": testRebuiltSiteKeepsARevocation, "renames-busy": testRenamesInABusySlide, "renames-partitions": testRenamesAcrossPartitions,
+	"parts-follow": testFollowerCompletesNoOtherParts, "parts-delete": testMarkerDeletesThePartsOfOtherPartitions,
+	"parts-partitions": testPartitionsOfAnImportCompleteImagesThatHaveLostAPart,
+	"revoked-rebuilt":  testRebuiltSiteKeepsARevocation, "renames-busy": testRenamesInABusySlide, "renames-partitions": testRenamesAcrossPartitions,
 	"held-expired": testHeldTilesArriveDespiteALifecycleRule, "retained-expired": testRetainedTilesArriveDespiteALifecycleRule, "held-older": testOlderTileUnderACopiedHoldIsReplaced,
 }
 

@@ -88,18 +88,40 @@ func testFollowerCompletesNoOtherParts(p *sitePair) {
 	})
 }
 
-func testMarkerWaitsForTheDeleteOfAPart(p *sitePair) {
+// The source has deleted a part of the other partition, which is stopped. No change names the backup's own part.
+func testMarkerDeletesThePartsOfOtherPartitions(p *sitePair) {
 	slide, part := findSharedSlide("z%d.zarr/", "z%d.zarr/s0/0")
+	otherSlide, ownPart := findSharedSlide("y%d.zarr/", "y%d.zarr/tables/0")
 	p.putImage("first", slide, part)
 	stop := p.startPartitions(2)
 	p.waitUntilCurrent()
 	stop()
 	p.deleteTiles(part)
+	p.putTiles(p.backup, "own", ownPart)
 	p.putImage("second", slide)
+	p.putImage("second", otherSlide)
 	p.startOneOfTwo(0)
-	p.waitForBackup("the marker waits", func(backup status.Backup) bool { return backup.FailedTileCount > 0 })
-	p.requireComplete()
+	p.waitForBackup("the images are complete", func(status.Backup) bool {
+		events := p.listEvents()
+		return events[slide] == client.EventCompleted && events[otherSlide] == client.EventCompleted
+	})
+	p.requireVersions("", p.listVersions(p.main, ""))
 	p.startOneOfTwo(1)
-	p.waitForBackup("the image is complete", func(status.Backup) bool { return p.listEvents()[slide] == client.EventCompleted })
 	p.requireMirror()
+}
+
+func testPartitionsOfAnImportCompleteImagesThatHaveLostAPart(p *sitePair) {
+	slides := formatKeys("z%d.zarr/", 6)
+	for _, slide := range slides {
+		p.putImage("first", slide, slide+"s0/0", slide+"s0/1")
+	}
+	p.runImport(keepDeletes)
+	for _, slide := range slides {
+		p.deleteTiles(slide + "s0/1")
+		p.putImage("second", slide)
+	}
+	for index := range 3 {
+		p.runImport(func(job *BucketImport) { job.Partition = Partition{Index: index, Count: 3} })
+	}
+	p.requireComplete(slides...)
 }
