@@ -5,7 +5,7 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | Row | State | Journal | Case |
 |---|---|---|---|
 | `upload` completes two specimens, or a deleted slide | Fixed | [upload-completed-mixed-or-deleted-slide](completion/upload-completed-mixed-or-deleted-slide.md) | Passes |
-| A marker completes a later change, or is acknowledged early | Fixed, also across changes of leaders and for the parts of an image. A delayed marker of the Go client can still complete a change of a part. | [abandoned-marker-ignores-image-parts](completion/abandoned-marker-ignores-image-parts.md), [marker-completed-a-later-change](completion/marker-completed-a-later-change.md), [abandoned-archive-hides-a-change](completion/abandoned-archive-hides-a-change.md) | Passes |
+| A marker completes a later change, or is acknowledged early | Fixed, also across changes of leaders and for the parts of an image. An abandoned marker can still complete an image that has lost a whole named level. | [abandoned-marker-ignores-image-parts](completion/abandoned-marker-ignores-image-parts.md), [marker-completed-a-later-change](completion/marker-completed-a-later-change.md), [abandoned-archive-hides-a-change](completion/abandoned-archive-hides-a-change.md) | Passes |
 | O8: missing or truncated tiles, and a JPEG cut after its thumbnail | Fixed | [upload-accepts-unknown-as-finished](completion/upload-accepts-unknown-as-finished.md), [iiif-edge-tile-and-imagej-stack](completion/iiif-edge-tile-and-imagej-stack.md), [upload-judges-by-short-lists](completion/upload-judges-by-short-lists.md) | Passes |
 | MRXS, VSI, Zoomify, IIIF and DICOMDIR without their pixels | Fixed. MRXS and VSI have run only on synthetic files. | [upload-completes-directory-without-pixels](completion/upload-completes-directory-without-pixels.md) | Passes |
 | `--watch` completes before the marker, or a partial copy | Fixed. A part that is a valid slide by itself is proved impossible to tell. | [watch-completes-during-copy](completion/watch-completes-during-copy.md), [partial-copy-is-a-valid-slide](completion/partial-copy-is-a-valid-slide.md) | Passes |

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"slices"
+	"time"
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
@@ -25,9 +26,16 @@ type LatePartRequest struct {
 }
 
 // CheckImageParts returns sequencer.ErrDelayed if marker would complete a later change of the descriptor or of a named
-// directory of slide.
+// directory of slide. For a marker that is only delayed on its way to this leader, it returns sequencer.ErrStaleFence
+// instead, so that a caller who still waits sends it again.
 func (s *SpanningSlides) CheckImageParts(slide tile.RoutingKey, marker *sequencer.WritePrecondition, isUpload bool) error {
 	term := s.slides.term
+	refusal := sequencer.ErrDelayed
+	if deadline := marker.Timing.Deadline; !marker.MayBeAbandoned() && deadline != 0 && marker.Fence.Term == term.Number &&
+		term.Now()-deadline > tileindex.ImagePartMargin*time.Millisecond {
+		late := *marker
+		late.Timing.IsLate, marker, refusal = true, &late, sequencer.ErrStaleFence
+	}
 	if !marker.MayBeAbandoned() || !term.Maps.GetMap().HasLevel(clustermap.Level4) {
 		return nil
 	}
@@ -50,7 +58,7 @@ func (s *SpanningSlides) CheckImageParts(slide tile.RoutingKey, marker *sequence
 		})
 	}
 	if protocol.GetStatus(err) == protocol.StatusDelayed {
-		return sequencer.ErrDelayed
+		return refusal
 	} else if err != nil {
 		return newPartsError(err)
 	}

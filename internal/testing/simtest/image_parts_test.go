@@ -369,20 +369,43 @@ func TestKnownBugImageStaysCompleteAfterAnImmediateChangeOfAPart(t *testing.T) {
 }
 
 // The descriptor's shard may apply its part of the batch after the marker's.
-func TestKnownBugDelayedMarkerCompletesAChangeOfAPart(t *testing.T) {
-	knownbug.ExpectFailure(t, "after a delayed marker", func(t *testing.T) {
+func TestDelayedMarkerCompletesAChangeOfAPartOnlyIfItsCallerWaits(t *testing.T) {
+	runWithImages(t, func(r *trial) {
+		for index, layout := range imageLayouts {
+			address := fmt.Sprint("writer:", index+1)
+			image, sender := r.createMarkedSlide(layout[0], 3), r.Dial(r.Main, address)
+			for _, isWaiting := range []bool{false, true} {
+				r.Network.SetExtraLatency(address, 0)
+				r.Require(sender.Delete(background, scratchBucket, image.getMarker().Key))
+				r.Network.SetExtraLatency(address, 400*time.Millisecond)
+				ctx, cancel := context.WithCancel(background)
+				r.Main.Go(func() { _, _ = sender.Put(ctx, scratchBucket, image.getMarker()) })
+				if r.Sleep(10 * time.Millisecond); !isWaiting {
+					cancel()
+				}
+				r.Sleep(50 * time.Millisecond)
+				r.Require(image.putTile(background, r.newTile(layout[1], 20)))
+				r.Sleep(2 * imagePartDelay)
+				image.requireCompletion(isWaiting, "a delayed marker")
+				cancel()
+			}
+			r.Require(findResultError(sender.PutBatch(background, scratchBucket, []client.Tile{r.newTile(layout[1], 20), image.getMarker()})))
+		}
+	})
+}
+
+func TestKnownBugAbandonedMarkerCompletesAnImageThatHasLostALevel(t *testing.T) {
+	knownbug.ExpectFailure(t, "after an abandoned marker", func(t *testing.T) {
 		runWithImages(t, func(r *trial) {
-			image, gateway := r.createMarkedSlide("a/S_files/", 3), r.Dial(r.Main, "writer:1")
-			r.Require(gateway.Delete(background, scratchBucket, image.getMarker().Key))
-			r.Network.SetExtraLatency("writer:1", time.Second)
-			ctx, cancel := context.WithCancel(background)
-			r.Main.Go(func() { _, _ = gateway.Put(ctx, scratchBucket, image.getMarker()) })
-			r.Sleep(10 * time.Millisecond)
-			cancel()
-			r.Sleep(500 * time.Millisecond)
-			r.Require(image.putTile(background, r.newTile("a/S.dzi", 20)))
-			r.Sleep(2 * imagePartDelay)
-			image.requireCompletion(false, "a delayed marker")
+			image := r.createMarkedSlide("S.zarr/", 3)
+			r.Require(image.putTile(background, r.newTile("S.zarr/s1/0", 20)))
+			r.Sleep(imagePartDelay)
+			release := image.abandonMarker(r.Dial(r.Main, "writer:1"), true, false)
+			r.Sleep(time.Second)
+			r.Require(getError(r.observer.client.DeletePrefix(background, scratchBucket, "S.zarr/s1/", time.Time{})))
+			r.Sleep(time.Minute)
+			release()
+			image.requireCompletion(false, "an abandoned marker")
 		})
 	})
 }
