@@ -26,7 +26,7 @@ type modelClient struct {
 var modelClients = []modelClient{
 	{"AWS CLI", 3, 2 * time.Second, time.Minute, 5 * time.Minute},
 	{"CRT", 6, 4 * time.Second, time.Minute, 2 * time.Second},
-	{"s5cmd", 11, 10 * time.Second, time.Minute, 0},
+	{"s5cmd", 11, 6 * time.Second, time.Minute, 0},
 	{"rclone", 30, 2 * time.Second, 5 * time.Minute, 0},
 }
 
@@ -87,7 +87,7 @@ func (m *callerModel) queryGateway(_ string, request []byte) ([]byte, error) {
 	case response.isLost:
 		return lostState.Encode(), nil
 	case response.isReset:
-		return protocol.ResponseState{ClosedAge: max(closedAge, 1), IsReset: true}.Encode(), nil
+		return protocol.ResponseState{ClosedAge: max(closedAge, 1), IsReset: true, PeerEndAge: max(closedAge, 1)}.Encode(), nil
 	default:
 		return protocol.ResponseState{SettledAge: max(closedAge-m.client.retryDelay, 0), ClosedAge: max(closedAge, 1)}.Encode(), nil
 	}

@@ -24,7 +24,7 @@ func (s *Search) getTimes(response protocol.ResponseID) responseTimes {
 
 // responseTimes is a protocol.ResponseState in local times. An age of 0 is sched.Forever.
 type responseTimes struct {
-	settledAt, closedAt time.Duration
+	settledAt, closedAt, peerEndedAt time.Duration
 	// isQuiet means that the gateway has seen no sign of a loss: the connection is idle, or it cannot tell.
 	isQuiet bool
 	isReset bool
@@ -42,7 +42,7 @@ func (d *Detector) queryResponse(response protocol.ResponseID) responseTimes {
 		}
 	}
 	if !isKnown {
-		return responseTimes{unknownTime, unknownTime, true, false}
+		return responseTimes{unknownTime, unknownTime, sched.Forever, true, false}
 	}
 	convertAge := func(age time.Duration) time.Duration {
 		if age == 0 {
@@ -50,7 +50,7 @@ func (d *Detector) queryResponse(response protocol.ResponseID) responseTimes {
 		}
 		return d.Scheduler.Now() - age
 	}
-	return responseTimes{convertAge(state.SettledAge), convertAge(state.ClosedAge), state.IsIdle, state.IsReset}
+	return responseTimes{convertAge(state.SettledAge), convertAge(state.ClosedAge), convertAge(state.PeerEndAge), state.IsIdle, state.IsReset}
 }
 
 // queryNode takes nil for a node that does not exist.

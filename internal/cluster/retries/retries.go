@@ -6,8 +6,8 @@
 //   - The gateway of the applied request knows that its caller has stopped waiting for the response.
 //   - All attempts that the caller had left have been refused. A second call has one more, so it succeeds with its last.
 //
-// Only refusals on one connection are known to be those of one caller. They are required wherever the gateway cannot vouch for
-// the response. Otherwise, and where a connection identifies no caller, the refusals of all equal requests count together.
+// Only refusals on one connection are known to be those of one caller. They are required while the caller of a probably
+// lost response can still be retrying. Otherwise, and where a connection identifies no caller, the refusals of all equal requests count together.
 //
 // See journal/bugs/write-ordering/retry-without-an-id.md.
 package retries
@@ -26,6 +26,9 @@ import (
 // maxRaisedAttemptCount is the most attempts of a command that is set to more than its default.
 const maxRaisedAttemptCount = 30
 
+// A command's backoffs take at most backoffPerAttempt on average, and maxTotalBackoff together. Those of s5cmd take up to 61 s.
+const backoffPerAttempt, maxTotalBackoff = 7 * time.Second, 70 * time.Second
+
 // maxOvertakenAge replaces protocol.MaxUnmarkedRetryDelay for a response of a failed gateway, once a later call has been applied.
 const maxOvertakenAge = 5 * time.Minute
 
@@ -37,8 +40,8 @@ type Detector struct {
 	QueryGateway func(address string, request []byte) ([]byte, error)
 
 	refusals recentMap[refusalKey, refusalRecord]
-	// firstConnections has the first connection that was refused for an applied request, under a key without a connectionID.
-	firstConnections recentMap[refusalKey, uint64]
+	// connections has keys without a connectionID.
+	connections recentMap[refusalKey, refusedConnections]
 	// delivered saves queries. closed has the times of ended connections, which are final, and outlast a crash of their gateway.
 	delivered recentMap[protocol.ResponseID, bool]
 	closed    recentMap[protocol.ResponseID, responseTimes]
@@ -69,6 +72,12 @@ type refusalRecord struct {
 
 func (r refusalRecord) isRecent(now time.Duration) bool {
 	return len(r.attempts) > 0 && now-r.refusedAt <= protocol.MaxUnmarkedRetryDelay
+}
+
+// refusedConnections describes the connections that were refused for one subject of an applied request.
+type refusedConnections struct {
+	firstID   uint64
+	hasOthers bool
 }
 
 // Search examines one request: AddSubject for each of its keys or buckets, then Finish.
@@ -110,13 +119,18 @@ func (s *Search) AddSubject(subject string, applied []AppliedRequest, isRepeatab
 		}
 	default:
 		// Each applied call starts a new count, since it may have used up the attempts that an earlier one had left.
-		if key := (refusalKey{applied[0].Response, subject, 0}); s.mayRetry(applied, key) {
-			s.counted, s.isPossibleRetry = append(s.counted, key), true
-		}
+		sharedKey := refusalKey{applied[0].Response, subject, 0}
+		needsSharedCount := s.mayRetry(applied, sharedKey)
+		s.isPossibleRetry = s.isPossibleRetry || needsSharedCount
 		for _, request := range applied {
-			if key := (refusalKey{request.Response, subject, s.call.ConnectionID}); s.mayRetryOnConnection(request, key) {
-				s.counted, s.isPossibleRetry = append(s.counted, key), true
+			if key := (refusalKey{request.Response, subject, s.call.ConnectionID}); s.isInDoubtForConnection(request, key) {
+				s.counted, s.isPossibleRetry = append(s.counted, key), s.isPossibleRetry || s.mayRetryOnConnection(request, key)
+				// The shared count takes over once the caller's backoffs have passed.
+				needsSharedCount = needsSharedCount || s.getTimes(request.Response).peerEndedAt != sched.Forever
 			}
+		}
+		if needsSharedCount {
+			s.counted = append(s.counted, sharedKey)
 		}
 	}
 }
@@ -132,7 +146,10 @@ func (s *Search) Finish() bool {
 				return refusalRecord{record.attempts, s.startedAt}
 			})
 			if key.connectionID != 0 {
-				s.detector.firstConnections.update(key.removeConnection(), s.startedAt, func(first uint64) uint64 { return cmp.Or(first, key.connectionID) })
+				s.detector.connections.update(key.removeConnection(), s.startedAt, func(refused refusedConnections) refusedConnections {
+					firstID := cmp.Or(refused.firstID, key.connectionID)
+					return refusedConnections{firstID, refused.hasOthers || firstID != key.connectionID}
+				})
 			}
 		}
 	}
@@ -141,16 +158,23 @@ func (s *Search) Finish() bool {
 
 func (k refusalKey) removeConnection() refusalKey { return refusalKey{k.response, k.subject, 0} }
 
-// isCountedByConnection reports whether only refusals on the request's own connection show that it is no retry of applied.
+// isProbablyLost reports whether the request is from a command, and the gateway cannot vouch for the response to applied.
 //
 // Only a proxy can have lost the response of a connection that is idle, or has ended in order before the change. That describes
 // the last response of every connection, and the attempts of a command with many connections would never pass.
-func (s *Search) isCountedByConnection(applied AppliedRequest) bool {
+func (s *Search) isProbablyLost(applied AppliedRequest) bool {
 	if !s.call.Digest.IsFromCommand {
 		return false
 	}
 	times := s.getTimes(applied.Response)
 	return times.settledAt == unknownTime || times.isReset || s.hasObservedWait(applied)
+}
+
+// isCountedByConnection reports whether only refusals on the request's own connection show that it is no retry of applied.
+// A caller that has ended its connection retries within its backoffs, unless it was interrupted, which is ordinary.
+func (s *Search) isCountedByConnection(applied AppliedRequest) bool {
+	totalBackoff := min(time.Duration(s.call.Digest.MaxAttemptCount-1)*backoffPerAttempt, maxTotalBackoff)
+	return s.isProbablyLost(applied) && s.getTimes(applied.Response).peerEndedAt >= s.startedAt-totalBackoff
 }
 
 // hasObservedWait reports whether the gateway has seen that the response was lost, or that its connection ended after the change.
@@ -159,16 +183,21 @@ func (s *Search) hasObservedWait(applied AppliedRequest) bool {
 	return times.closedAt >= s.startedAt-applied.ReplacedAge && !times.isQuiet
 }
 
+// isInDoubtForConnection reports whether the refusals of the request's connection, under key, matter for applied.
+func (s *Search) isInDoubtForConnection(applied AppliedRequest, key refusalKey) bool {
+	return s.call.Digest.IsFromCommand && (applied.Age <= protocol.MaxUnmarkedRetryDelay || s.detector.refusals.get(key).isRecent(s.startedAt)) &&
+		!s.isSettled(applied) && s.isProbablyLost(applied)
+}
+
 // mayRetryOnConnection reports whether the request may be the retry of applied, by the refusals of its connection under key.
 func (s *Search) mayRetryOnConnection(applied AppliedRequest, key refusalKey) bool {
-	digest, refusals := s.call.Digest, s.detector.refusals.get(key)
-	if !digest.IsFromCommand || applied.Age > protocol.MaxUnmarkedRetryDelay && !refusals.isRecent(s.startedAt) ||
-		s.isSettled(applied) || !s.isCountedByConnection(applied) {
-		return false
+	digest, refusals, refused := s.call.Digest, s.detector.refusals.get(key), s.detector.connections.get(key.removeConnection())
+	isCounted, maxAttemptCount := s.isCountedByConnection(applied), 0
+	if isCounted {
+		maxAttemptCount = digest.MaxAttemptCount
 	}
-	maxAttemptCount := digest.MaxAttemptCount
 	// A caller with more attempts than its default keeps its connection, and a command that is repeated does not.
-	if s.hasObservedWait(applied) && s.detector.firstConnections.get(key.removeConnection()) == key.connectionID {
+	if s.hasObservedWait(applied) && refused.firstID == key.connectionID && (isCounted || !refused.hasOthers) {
 		maxAttemptCount = max(maxAttemptCount, maxRaisedAttemptCount)
 	}
 	return len(refusals.attempts) < maxAttemptCount-1 || slices.Contains(refusals.attempts, digest.Response)

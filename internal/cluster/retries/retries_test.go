@@ -86,7 +86,7 @@ const unlimitedCount = 1000
 // countRefusals repeats a request until it is accepted. Unless connectionID is set, each attempt has its own connection.
 func countRefusals(detector *Detector, digest protocol.RequestDigest, connectionID uint64, applied ...AppliedRequest) (count int) {
 	for ; count < unlimitedCount; count++ {
-		if !isRefused(detector, newAttempt(digest, cmp.Or(connectionID, uint64(count+1000))), applied...) {
+		if !isRefused(detector, newAttempt(digest, cmp.Or(connectionID, uint64(lastAttemptNumber.Load())+1000)), applied...) {
 			break
 		}
 	}
@@ -146,6 +146,24 @@ func TestRefusalsOfOtherConnectionsDoNotExtendTheRetryDelay(t *testing.T) {
 	applied.Age += time.Minute
 	if counts := [2]int{countRefusals(detector, commandDigest, 1, applied), countRefusals(detector, commandDigest, 2, applied)}; counts != [2]int{1, 0} {
 		t.Errorf("the refused connection and another one get %v refusals, expected 1 and 0", counts)
+	}
+}
+
+// Ctrl-C resets a connection, or closes it before its response.
+func TestCommandWithManyConnectionsPassesAfterTheBackoffsOfAnInterruptedOne(t *testing.T) {
+	for _, state := range []protocol.ResponseState{{ClosedAge: 30 * time.Second, IsReset: true}, lostState} {
+		state.PeerEndAge = time.Second
+		states := []protocol.ResponseState{state}
+		detector := newDetector(states...)
+		counts := [3]int{countRefusals(detector, commandDigest, 0, newApplied(0))}
+		states[0].PeerEndAge = 30 * time.Second
+		counts[1], counts[2] = countRefusals(detector, commandDigest, 0, newApplied(0)), countRefusals(newDetector(states...), commandDigest, 0, newApplied(0))
+		if expected := [3]int{unlimitedCount, 0, 2}; counts != expected {
+			t.Errorf("%+v: an early command, its repetition and a late one get %v refusals, expected %v", state, counts, expected)
+		}
+	}
+	if count := countRefusals(newDetector(protocol.ResponseState{PeerEndAge: time.Minute}), commandDigest, 1, newApplied(0)); count != maxRaisedAttemptCount-1 {
+		t.Errorf("a late caller that keeps its connection gets %d refusals, expected %d", count, maxRaisedAttemptCount-1)
 	}
 }
 

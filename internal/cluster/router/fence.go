@@ -52,6 +52,7 @@ type CallerTiming struct {
 	InvocationID protocol.InvocationID
 	Digest       protocol.RequestDigest
 	IsRetry      bool
+	IsUnnumbered bool
 	ConnectionID uint64
 }
 

@@ -29,7 +29,7 @@ func (w *writeState) setTrailer(node *clustermap.Node, fence fenceSample, waitin
 	trailer.ModificationLimit = w.options.ModificationLimit
 	if w.options.Caller != nil {
 		known := w.options.Caller.GetTiming()
-		trailer.Call = protocol.Call{InvocationID: w.options.GetInvocationID(), Digest: w.options.GetDigest(), IsRetry: known.IsRetry, ConnectionID: known.ConnectionID}
+		trailer.Call = protocol.Call{InvocationID: w.options.GetInvocationID(), Digest: w.options.GetDigest(), IsRetry: known.IsRetry, IsUnnumbered: known.IsUnnumbered, ConnectionID: known.ConnectionID}
 		// Each release then finds the attempts that the other has logged.
 		if known.FallbackID.IsSet() && trailer.Call.Digest.IsSet() && trailer.HasLevel3 && !w.router.maps.GetMap().HasLevel(clustermap.Level4) {
 			trailer.Call.InvocationID = known.FallbackID.DeriveStepID(w.options.Step)

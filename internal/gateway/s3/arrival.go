@@ -29,6 +29,7 @@ type arrival struct {
 	fallbackID        protocol.InvocationID
 	digest            protocol.RequestDigest
 	isRetry           bool
+	isUnnumbered      bool
 	// connectionIdleTime is router.CallerTiming.ConnectionIdleTime.
 	connectionIdleTime time.Duration
 }
@@ -124,6 +125,7 @@ func (c *callerStream) GetTiming() router.CallerTiming {
 		StartedAt: c.arrival.readAt, Deadline: c.arrival.earliest + minCallerTimeout,
 		SignatureAge: c.arrival.signatureAge, SignedAt: c.arrival.signedAt, SignatureHash: c.arrival.signatureHash, IsSignatureUnique: c.arrival.isSignatureUnique,
 		ConnectionID: c.socket.connectionID, InvocationID: c.arrival.invocationID, FallbackID: c.arrival.fallbackID, Digest: c.arrival.digest, IsRetry: c.arrival.isRetry,
-		ClientHash: c.socket.clientHash, ConnectionIdleTime: c.arrival.connectionIdleTime,
+		IsUnnumbered: c.arrival.isUnnumbered,
+		ClientHash:   c.socket.clientHash, ConnectionIdleTime: c.arrival.connectionIdleTime,
 	}
 }

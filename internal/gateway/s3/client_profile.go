@@ -110,11 +110,6 @@ func findRetryProfile(userAgent, sdkID, attempt string, isUploadStep bool) *retr
 	return nil
 }
 
-// mayFollowAttempt reports whether a request with an ID may not be the first attempt of its call. attempt is amz-sdk-request.
-func mayFollowAttempt(userAgent, attempt string) bool {
-	return !hasAttemptField(attempt, "attempt=1") || strings.Contains(userAgent, crtProduct)
-}
-
 // hasAttemptField parses amz-sdk-request, such as "attempt=1; max=3".
 func hasAttemptField(header, expected string) bool {
 	for field := range strings.SplitSeq(header, ";") {

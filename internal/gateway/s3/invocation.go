@@ -40,7 +40,8 @@ func (r *request) identifyWrite() error {
 	if profile == &rcloneCommitProfile && !r.server.credentials.maps.GetMap().HasLevel(clustermap.Level4) {
 		profile = nil
 	}
-	current.isRetry = sdkID != "" && mayFollowAttempt(r.Headers.Get("user-agent"), attempt)
+	current.isUnnumbered = sdkID != "" && strings.Contains(r.Headers.Get("user-agent"), crtProduct)
+	current.isRetry = current.isUnnumbered || sdkID != "" && !hasAttemptField(attempt, "attempt=1")
 	if sdkID != "" && profile == nil {
 		current.invocationID = r.deriveInvocationID(sdkID, "")
 		current.signatureHash ^= uint32(xxh3.HashStringSeed(attempt, current.invocationID.GetShortID()))

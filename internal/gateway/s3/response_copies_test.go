@@ -18,7 +18,7 @@ func newServerOfNode(id clustermap.NodeID) *Server {
 func TestCopyOfAResponseLogVouchesOnlyForEndedResponses(t *testing.T) {
 	gateway, holder := newServerOfNode(1), newServerOfNode(2)
 	log := &gateway.responses
-	delivered, lost, reset := log.add(&loggedResponse{}), log.add(&loggedResponse{}), log.add(&loggedResponse{closedAt: sched.Real{}.Now(), isReset: true})
+	delivered, lost, reset := log.add(&loggedResponse{}), log.add(&loggedResponse{}), log.add(&loggedResponse{closedAt: sched.Real{}.Now(), isReset: true, peerEndedAt: sched.Real{}.Now()})
 	open := log.add(&loggedResponse{socket: &callerSocket{}})
 	log.removeResponse(delivered)
 	log.endResponse(lost, time.Hour)
@@ -36,7 +36,7 @@ func TestCopyOfAResponseLogVouchesOnlyForEndedResponses(t *testing.T) {
 	}
 	checkEqual(t, "settled age of a delivered response", getState(delivered).SettledAge, deliveredAge)
 	checkEqual(t, "state of a lost response", getState(lost), protocol.ResponseState{})
-	checkEqual(t, "the reset is known", getState(reset).IsReset && getState(reset).SettledAge == 0, true)
+	checkEqual(t, "the reset is known", getState(reset).IsReset && getState(reset).PeerEndAge > 0 && getState(reset).SettledAge == 0, true)
 	checkEqual(t, "settled age of an open connection", getState(open).SettledAge, unknownAge)
 	checkEqual(t, "settled age of a later response", getState(later).SettledAge, unknownAge)
 	checkEqual(t, "settled age on another node", holder.GetResponseState(protocol.ResponseID{Node: 3, Number: delivered.number}).SettledAge, unknownAge)

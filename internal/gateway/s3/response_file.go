@@ -13,10 +13,11 @@ import (
 
 // The response file tells the next process which responses of a stopped one were delivered. It is a version byte, the
 // range of the numbers, and those that have not expired. From version 2, each has its settledAt and closedAt in Unix
-// milliseconds. From version 3, isOpen and isReset follow. Other nodes get the same bytes: see response_copies.go.
+// milliseconds. From version 3, isOpen and isReset follow, and from version 4 peerEndedAt.
+// Other nodes get the same bytes: see response_copies.go.
 const (
 	responseFileName    = "s3-responses"
-	responseFileVersion = 3
+	responseFileVersion = 4
 )
 
 // stoppedResponses is the content of the response file.
@@ -30,6 +31,7 @@ type stoppedResponse struct {
 	settledAt, closedAt time.Time
 	// isOpen means that the connection had not ended, so that its later events are unknown.
 	isOpen, isReset bool
+	peerEndedAt     time.Time
 }
 
 func (s *stoppedResponses) getState(number uint32) protocol.ResponseState {
@@ -43,6 +45,9 @@ func (s *stoppedResponses) getState(number uint32) protocol.ResponseState {
 	state := protocol.ResponseState{SettledAge: max(time.Since(response.settledAt), 0), IsReset: response.isReset}
 	if !response.closedAt.IsZero() {
 		state.ClosedAge = max(time.Since(response.closedAt), 1)
+	}
+	if !response.peerEndedAt.IsZero() {
+		state.PeerEndAge = max(time.Since(response.peerEndedAt), 1)
 	}
 	return state
 }
@@ -87,6 +92,11 @@ func (l *responseLog) encode() []byte {
 		}
 		content = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUint32(content, number), settledAt), closedAt)
 		content = wire.AppendBool(wire.AppendBool(content, response.socket != nil), response.isReset)
+		if response.peerEndedAt == 0 {
+			content = append(content, 0)
+		} else {
+			content = wire.AppendUvarint(content, convertTime(response.peerEndedAt))
+		}
 	}
 	return content
 }
@@ -116,8 +126,10 @@ func decodeResponses(content []byte, convertTime func(int64) time.Time) (stopped
 			stopped.unexpired[number] = stoppedResponse{settledAt: time.Now().Add(protocol.MaxUnmarkedRetryDelay), closedAt: time.Now().Add(-deliveredAge)}
 		case 2:
 			stopped.unexpired[number] = stoppedResponse{settledAt: readTime(), closedAt: readTime()}
+		case 3:
+			stopped.unexpired[number] = stoppedResponse{readTime(), readTime(), reader.Bool(), reader.Bool(), time.Time{}}
 		default:
-			stopped.unexpired[number] = stoppedResponse{readTime(), readTime(), reader.Bool(), reader.Bool()}
+			stopped.unexpired[number] = stoppedResponse{readTime(), readTime(), reader.Bool(), reader.Bool(), readTime()}
 		}
 	}
 	return stopped, version >= 1 && version <= responseFileVersion && reader.Err() == nil

@@ -58,6 +58,8 @@ type loggedResponse struct {
 	mayBeHeld bool
 	// closedAt is when the connection has ended after the response, or 0.
 	closedAt time.Duration
+	// peerEndedAt is when the gateway has seen a FIN or a reset, or 0.
+	peerEndedAt time.Duration
 	// The caller counts as waiting until settledAt, and its retry arrives before expiresAt.
 	settledAt, expiresAt time.Duration
 }
@@ -114,7 +116,7 @@ func (c *connection) noteAnswer(exchange *fasthttp.RequestCtx) {
 		if isUnknown && response.endsAtUnknownOutcome {
 			exchange.SetStatusCode(statusUnknownOutcomeFinal)
 		}
-		if isUnknown || c.socket.getState() == socketClosed {
+		if isEnded := response.notePeerEnd(); isUnknown || isEnded {
 			log.endResponse(response, protocol.MaxUnmarkedRetryDelay)
 		}
 	})
@@ -136,6 +138,7 @@ func (c *connection) noteClose() {
 		time.Sleep(deliveryPollInterval)
 	}
 	c.updateResponse(func(log *responseLog, response *loggedResponse) {
+		response.notePeerEnd()
 		switch isReset, isAcknowledged := response.getOutputState(); {
 		case !response.isSent(), !isReset && !isAcknowledged:
 			log.endResponse(response, protocol.MaxUnmarkedRetryDelay)
@@ -157,6 +160,17 @@ func (c *connection) noteClose() {
 			}
 		}
 	})
+}
+
+// notePeerEnd reports whether the connection has ended.
+func (r *loggedResponse) notePeerEnd() bool {
+	isEnded := false
+	// After Close, as in an eviction, nothing is known about the other side.
+	isClosed := r.socket.Control(func(descriptor uintptr) { isEnded = getSocketState(int(descriptor)) == socketClosed }) != nil
+	if isEnded {
+		r.peerEndedAt = sched.Real{}.Now()
+	}
+	return isEnded || isClosed
 }
 
 // keepForRetries keeps an ended response for as long as a leader may ask for it.
@@ -201,10 +215,18 @@ func (l *responseLog) describeConnection(number uint32) (state protocol.Response
 		state.ClosedAge = deliveredAge
 	case response.socket != nil:
 		state.IsIdle = response.isIdle()
-	case response.closedAt != 0:
-		state.ClosedAge, state.IsReset = max(sched.Real{}.Now()-response.closedAt, 1), response.isReset
+	default:
+		state.ClosedAge, state.PeerEndAge, state.IsReset = getAge(response.closedAt), getAge(response.peerEndedAt), response.isReset
 	}
 	return state
+}
+
+// getAge returns 0 only for the time 0.
+func getAge(at time.Duration) time.Duration {
+	if at == 0 {
+		return 0
+	}
+	return max(sched.Real{}.Now()-at, 1)
 }
 
 // isIdle describes a response that has not ended.

@@ -53,3 +53,18 @@ func TestIdleConnectionVouchesForItsResponseUnlessALoadBalancerMayHoldIt(t *test
 		}
 	}
 }
+
+func TestResponseHasTheTimeAtWhichItsCallerHasLeft(t *testing.T) {
+	for _, hasLeft := range []bool{false, true} {
+		caller, accepted := connectCaller(t, Config{})
+		server := accepted.request.server
+		response := server.responses.add(&loggedResponse{socket: &accepted.socket})
+		accepted.lastResponse.Store(response)
+		if hasLeft {
+			requireNoError(t, caller.Close())
+			waitUntil(t, "the FIN has arrived", func() bool { return accepted.socket.getState() == socketClosed })
+		}
+		accepted.noteClose()
+		checkEqual(t, "the state has a PeerEndAge", server.GetResponseState(protocol.ResponseID{Number: response.number}).PeerEndAge > 0, hasLeft)
+	}
+}

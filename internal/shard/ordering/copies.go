@@ -90,7 +90,7 @@ func (o *Orderer) answerCopyQuery(write *Write) (*state.WriteResult, error) {
 // checkUnknownInvocation returns errPossibleCopy if the history may have missed an earlier attempt of the write.
 func (o *Orderer) checkUnknownInvocation(write *Write) error {
 	// A gateway that has not learned of the finalization yet cannot mark a retry.
-	if write.Call.IsRetry || !write.HasLevel3 && o.term.Maps.GetMap().HasLevel(clustermap.Level3) {
+	if write.Call.IsKnownRetry() || !write.HasLevel3 && o.term.Maps.GetMap().HasLevel(clustermap.Level3) {
 		now, err := o.term.ReadClusterTime()
 		if err != nil {
 			return err

@@ -21,7 +21,7 @@ func (o *Orderer) checkDigest(write *Write, hasFailed bool) error {
 	}
 	o.term.Sequencer.WaitForWrites(func(earlier *sequencer.WritePrecondition) bool { return earlier.Call.Digest.Hash == digest.Hash })
 	origin := &writehistory.Origin{InvocationID: protocol.RequestDigest{Hash: digest.Hash}.GetLoggedID()}
-	if o.history.FindCopies(origin, write.Keys) == nil && !write.Call.IsRetry {
+	if o.history.FindCopies(origin, write.Keys) == nil && !write.Call.IsKnownRetry() {
 		return nil
 	}
 	o.waitForHistory(write)
@@ -29,7 +29,7 @@ func (o *Orderer) checkDigest(write *Write, hasFailed bool) error {
 	if err != nil {
 		return err
 	}
-	if write.Call.IsRetry && o.history.MayHaveForgotten(origin.InvocationID, now.Timestamp) {
+	if write.Call.IsKnownRetry() && o.history.MayHaveForgotten(origin.InvocationID, now.Timestamp) {
 		return errPossibleCopy
 	}
 	search := o.retries.NewSearch(&write.Call)

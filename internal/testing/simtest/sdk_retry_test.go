@@ -206,6 +206,12 @@ func TestSDKRetryWithAForgottenResultUndoesNothing(t *testing.T) {
 		r.requireErrorIs("the retry", err, client.ErrUnknownOutcome)
 		r.requireErrorIs("Head after the retry", r.observer.headTile(background, source.Key), client.ErrNotFound)
 		r.Require(getError(gateway.Put(r.newSDKAttempt("refused", 2), simcluster.Bucket, source)))
+		// A new call of the CRT client has another ID with the same fingerprint.
+		colliding := r.newSDKAttempt("applied", 2)
+		timing := &router.GetWriteOptions(colliding).Caller.(*remoteCaller).timing
+		timing.InvocationID[4]++
+		timing.IsUnnumbered = true
+		r.Require(getError(gateway.Put(colliding, simcluster.Bucket, r.newTile("slide/new", 100))))
 	})
 }
 

@@ -40,11 +40,13 @@ type ResponseState struct {
 	IsIdle bool
 	// IsReset means that a reset has ended the connection, and that no HTTP proxy shows itself.
 	IsReset bool
+	// PeerEndAge is the time since the gateway has seen the other side end the connection, or 0.
+	PeerEndAge time.Duration
 }
 
 // Encode returns the body of the RPC's response.
 func (s ResponseState) Encode() []byte {
-	return wire.AppendBool(wire.AppendBool(appendDurations(nil, s.SettledAge, s.ClosedAge), s.IsIdle), s.IsReset)
+	return appendDurations(wire.AppendBool(wire.AppendBool(appendDurations(nil, s.SettledAge, s.ClosedAge), s.IsIdle), s.IsReset), s.PeerEndAge)
 }
 
 // DecodeResponseState leaves a missing field 0.
@@ -52,6 +54,7 @@ func DecodeResponseState(body []byte) (state ResponseState) {
 	reader := wire.NewReader(body)
 	readDurations(reader, &state.SettledAge, &state.ClosedAge)
 	state.IsIdle, state.IsReset = reader.Bool(), reader.Bool()
+	readDurations(reader, &state.PeerEndAge)
 	return state
 }
 

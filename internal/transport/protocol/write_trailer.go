@@ -63,6 +63,8 @@ type Call struct {
 	Digest RequestDigest
 	// IsRetry means that the SDK may have made an earlier attempt.
 	IsRetry bool
+	// IsUnnumbered means that IsRetry is set in the first attempt too, so that a fingerprint must not stop the write.
+	IsUnnumbered bool
 	// NeedsLogEntry means that nothing may supersede the write, because other requests depend on finding it.
 	NeedsLogEntry bool
 	// ReadsSource means that each attempt reads the content from another key, so that their contents can differ.
@@ -73,6 +75,9 @@ type Call struct {
 	// It is 0 without a gateway.
 	ConnectionID uint64
 }
+
+// IsKnownRetry reports whether the write is refused if the history may have forgotten an earlier attempt.
+func (c *Call) IsKnownRetry() bool { return c.IsRetry && !c.IsUnnumbered }
 
 // Timing says when the caller of a write was waiting for it.
 type Timing struct {
@@ -106,11 +111,11 @@ func (s *Signature) IsOld() bool { return s.Age > MaxFreshSignatureAge }
 func (t *WriteTrailer) MayBeAbandoned() bool { return t.Timing.IsLate || t.Signature.IsOld() }
 
 // listFlags returns the fields that are encoded as bits, from the lowest.
-func (t *WriteTrailer) listFlags(hasInvocationID, hasDigest *bool) [14]*bool {
+func (t *WriteTrailer) listFlags(hasInvocationID, hasDigest *bool) [15]*bool {
 	return [...]*bool{
 		hasInvocationID, &t.Call.IsRetry, &t.Call.HasTicket, &t.Timing.IsLate, &t.Timing.PrecedesTerm,
 		&t.Signature.MayHaveWaited, &t.Signature.IsUnique, &t.Call.NeedsLogEntry, &t.MayWait, hasDigest, &t.Call.ReadsSource,
-		&t.Call.Digest.HasUnknownClient, &t.Call.Digest.IsFromCommand, &t.PrecedesUpload,
+		&t.Call.Digest.HasUnknownClient, &t.Call.Digest.IsFromCommand, &t.PrecedesUpload, &t.Call.IsUnnumbered,
 	}
 }
 

@@ -4,4 +4,6 @@
 - **Cause.** botocore builds the request once, and the CRT signs it again for each attempt. Each has the call's ID and `attempt=1`, and a first attempt with a later signature counted as a new call, because forked processes repeat IDs.
 - **Fix.** Each request of that client with an ID counts as a possible retry.
 - **Test.** `checkCRTRetry`. The tester's script then lost 0 of 8.
-- **Cost.** One more query for each large put or part. A first attempt gets 500 if its ID collides with a fingerprint of 32 bits, or if its shard has had 8 million writes in 15 minutes.
+- **The first version refused new calls.** A tester, a model, showed that 3 of 12,000 failed on a busy shard: a possible retry is refused if its ID collides with a fingerprint of 32 bits.
+  These requests now skip the fingerprints, like first attempts (`TestSDKRetryWithAForgottenResultUndoesNothing`).
+- **Cost.** One more query for each large put or part. A retry of this client is recognized only by the detailed history: 20 minutes, or 262,144 writes of the shard.

@@ -38,7 +38,18 @@ Six local nodes. Each client uploaded and deleted the same 120 tiles repeatedly,
 | The next node is killed too | 0 of 4 of the recursive CLI | With one holder, 4 of 4 of the recursive CLI. With two, 0 of 16. |
 
 - **Cost.** Two small RPCs a second while such clients write, and two in 10 s for 20 minutes afterwards. The response file has version 3.
-  After a real loss, or the crash of a gateway and both holders, a changed key refuses the equal call of a command with many connections for up to 20 minutes. `aws s3 rm KEY` and `rclone --retries 4` passed.
+  After a loss without a FIN or a reset, or the crash of a gateway and both holders, a changed key refuses the equal call of a command with many connections for up to 20 minutes. `aws s3 rm KEY` and `rclone --retries 4` passed.
+
+## An interrupted command
+
+A tester, a model, showed that the first version broke ordinary use: after Ctrl-C, a delete of the partial slide and the same `s5cmd cp` or `rclone copy`, a few tiles failed in each run for 20 minutes.
+The responses in flight at the signal are lost, and those commands change connections.
+
+A caller that has ended its connection knows of the loss, so its retries end within its backoffs. The rule now lasts only that long after a FIN or a reset, and the shared count runs beside it.
+A command that starts again at once can still fail once (`TestCommandWithManyConnectionsPassesAfterTheBackoffsOfAnInterruptedOne`). The response file has version 4.
+The model's s5cmd had backoffs of up to 100 s, and now has the real 60 s. It then still undid no write, and the three rows with losses failed 55, 1,093 and 924 calls.
+
+Ending the rule if no retry comes within seconds was not chosen: a new leader cannot know that, and s5cmd's later backoffs take 30 s.
 
 ## What remains
 
@@ -47,6 +58,7 @@ So either Y fails for as long as A may retry, or X loses a write. The fix lets Y
 
 - Behind an HTTP proxy no caller can ever show one connection. `TestKnownBugEqualCallBehindAnHTTPProxyUsesUpTheRefusals` shows X.
 - A connection that has closed in order before the change is how every command ends. Y is then a repeated `aws s3 cp --recursive` without any fault.
+- After a reset, an outage or a caller that has missed the reset can delay the retry beyond the backoffs. Y is then a command that is repeated after Ctrl-C.
 - The other libraries may open a connection for each call, and never retry.
 
 ## The checker's other violations
