@@ -94,7 +94,7 @@ func Run(ctx context.Context, configPath string) error {
 	if err := p.directory.prepareState(); err != nil {
 		return p.adviseReplacement(err)
 	}
-	go reserve.createWithRetry(ctx)
+	go reserve.maintainFiles(ctx, func() bool { return p.node.Load() != nil })
 	p.ioErrorCount, _ = strconv.Atoi(os.Getenv(ioErrorCountVariable)) // 0 if it is not set
 	startedAt := time.Now()
 	if err := config.installJoinToken(); err != nil {

@@ -13,13 +13,15 @@ import (
 )
 
 const (
-	startReserveName      = "start-reserve"
-	startReserveFileCount = 32
+	startReserveName = "start-reserve"
+	// A start needs about one of startReservePartCount parts.
+	startReserveFileCount, startReservePartCount = 32, 4
 	// The reserve is a startReserveDivisor-th of the journal's size, which grows with the SSD, and at least minStartReserveSize.
 	startReserveDivisor, minStartReserveSize = 256, 1 << 20
 	// The reserve is created only while startReserveSpaceFactor times its size is free.
-	startReserveSpaceFactor = 8
-	startReserveRetryDelay  = time.Minute
+	startReserveSpaceFactor   = 8
+	startReserveRetryDelay    = time.Minute
+	startReserveCheckInterval = 500 * time.Millisecond
 )
 
 // startReserve is a directory whose files hold the space and the inodes that a start needs, above all for a new
@@ -37,12 +39,18 @@ func newStartReserve(directory string, journalSize int64) startReserve {
 	}
 }
 
-// releaseIfFull precedes all other writes of a start.
+// releaseIfFull removes files until one part of the reserve is free. The running node's index takes what its start
+// has left, so the other parts are kept for later starts.
 func (r startReserve) releaseIfFull() error {
-	if space, err := r.getSpace(); err != nil || space.Free >= r.size && !space.IsOutOfInodes {
-		return err
+	for number := range startReserveFileCount {
+		if space, err := r.getSpace(); err != nil || space.Free >= r.size/startReservePartCount && !space.IsOutOfInodes {
+			return err
+		}
+		if err := os.RemoveAll(filepath.Join(r.path, strconv.Itoa(number))); err != nil {
+			return err
+		}
 	}
-	return os.RemoveAll(r.path)
+	return nil
 }
 
 // createFiles writes the files that are missing or have another size.
@@ -61,8 +69,12 @@ func (r startReserve) createFiles() error {
 	return err
 }
 
-// createWithRetry returns once the reserve exists, or ctx has ended.
-func (r startReserve) createWithRetry(ctx context.Context) {
+// maintainFiles releases more until isStarted, and then returns once the reserve exists, or ctx has ended.
+func (r startReserve) maintainFiles(ctx context.Context, isStarted func() bool) {
+	for ctx.Err() == nil && !isStarted() {
+		_ = r.releaseIfFull() // The start reports the errors of its SSD.
+		sched.Sleep(sched.Real{}, startReserveCheckInterval)
+	}
 	for ctx.Err() == nil && r.createFiles() != nil {
 		sched.Sleep(sched.Real{}, startReserveRetryDelay)
 	}

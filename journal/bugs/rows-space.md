@@ -22,7 +22,7 @@ The rows are those of section 6 of the known bugs at 35b706de, and each exceptio
 | K27: no bound under 63% dead | A bound is stated and tested in the model. Proof for repeated waves under 60%, and failed attempts for the gap. | [Entry](space/reclaim-bound-under-load.md) |
 | An oversized capacity file is full at 0.1% | Fixed earlier | [Entry](space/oversized-file-hides-fill-level.md) |
 | O18: `check-stop` approves a stop that refuses puts | Fixed | [Entry](space/check-stop-counts-full-nodes.md) |
-| K31: a node does not start on a full SSD | Fixed, unless another program takes the released space | [Entry](space/full-ssd-blocks-a-start.md) |
+| K31: a node does not start on a full SSD | Fixed for about four starts, unless another program takes the released space | [Entry](space/full-ssd-blocks-a-start.md) |
 | K31: a journal that is too small for its shards refuses puts | Fixed, at 2.4x | [Entry](space/larger-stripes-fill-journals.md) |
 | K32: an unreadable label, or a bad region, fails a disk | Fixed | [Label](devices/bad-label-sector-is-not-repaired.md), [region](devices/bad-sector-fails-rebuild.md) |
 | K32: a node exits on an overlayfs | Fixed | [Entry](devices/overlayfs-refuses-set-aside.md) |

@@ -13,9 +13,10 @@
 ## The start itself
 
 - **Cause:** Pebble writes a manifest at each open, and waits for the space.
-- **Fix:** `start-reserve/` has 32 files with 1/256 of `journal_size`, at least 1 MiB. A start that finds less free space, or no inodes, removes it first.
+- **Fix:** `start-reserve/` has 32 files with 1/256 of `journal_size`, at least 1 MiB. A start that finds less free space, or no inodes, releases files first.
 - **Run:** five processes on file systems without any free byte, and then without any inode. d058243f served nothing after a restart. The fix served reads and deletes after each of three restarts, which took 70 to 80 KiB each.
 - **What failed first:** with free bytes but no inodes, the node created the reserve again at once. It now needs 256 free inodes for that.
-- **Test:** `TestStartReserveIsReleasedOnlyOnAFullFileSystem`. The whole path needs a mount, so only the run covers it.
+- **A tester, a model, showed that it lasted for one start** under puts, because the node's own index took the rest. A start now releases a quarter, and more only while it has not finished and the space is gone again.
+- **Test:** `TestStartReserveReleasesOnlyWhatAStartNeeds`. The whole path needs a mount, so only the run covers it.
 - **Cost:** that space, written once.
-- **Still open:** a program that goes on writing takes the released space (`TestKnownBugFullFileSystemBlocksOpen`). An open without any write would need a read-only node. So `status` still counts a full SSD as a failure.
+- **Still open:** about four starts spend the reserve, and a program that goes on writing takes the released space (`TestKnownBugFullFileSystemBlocksOpen`). An open without any write would need a read-only node. So `status` still counts a full SSD as a failure.
