@@ -71,3 +71,21 @@ T1 and T2 are no worse. In the two undisturbed pairs, C1 is 6 to 8% higher, and 
 | Its put p50; p99, ms | 7.1, 6.5, 6.3; 18, 15, 16 | **11.1, 10.7, 9.5; 25, 24, 24** |
 
 R1 holds. T3 holds in two runs of three of each build; the first of each dropped requests. W5 and its latency are the cost of the second sync, in journals that are 70 s old.
+
+## At e275643c
+
+`bench_run` against 35b706de, alternately, `targets.sh t1 t2 c1 l9`. The host withheld 61 s of processor time from the second run of 35b706de, and at most 8 s from the others. No answer was wrong.
+
+| | 35b706de | e275643c |
+|---|---|---|
+| T1, PUT a second | 44,711; 29,745; 40,222 | 42,943; 40,053; 42,278 |
+| T1, GET a second | 133,214; 77,957; 117,105 | 127,191; 117,113; 125,514 |
+| T2, PUT a second | 3,039; 2,584; 2,596 | 2,511; 2,657; 2,655 |
+| T2, GET a second | 6,711; 5,534; 5,757 | 5,593; 5,985; 5,984 |
+| C1, µs | 611; 722; 669 | 737; 685; 681 |
+| Its put p50, ms | 5.7; 6.0; 6.0 | 6.5; 6.4; 6.5 |
+| L9, % of the capacity | 82; 80; 71 | 85; 95; 103 |
+| That capacity, reads a second | 10,226; 10,129; 9,649 | 8,665; 9,946; 10,080 |
+| Bytes read for each served | 3.5; 3.4; 3.1 | 1.9; 1.9; 1.9 |
+
+L9's bytes are met, and its 95% in two runs of three. In the run that missed it, the capacity was lower too.

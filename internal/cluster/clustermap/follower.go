@@ -51,8 +51,9 @@ type BackupSummary struct {
 	FailedPutPartitions []int `json:"failed_put_partitions,omitempty"`
 	// MissedNameCount is the sum of the partitions.
 	MissedNameCount uint64 `json:"missed_name_count,omitempty"`
-	// ResetAt is Backup.ResetAt. It is the only field in the response to a request for the origins.
-	ResetAt time.Time `json:"reset_at,omitzero"`
+	// ResetAt and HasFailedBack are those of Backup. They are the only fields in the response to a request for the origins.
+	ResetAt       time.Time `json:"reset_at,omitzero"`
+	HasFailedBack bool      `json:"has_failed_back,omitempty"`
 	// BackupVersion is Backup.Version. A control leader of an earlier release sets neither this field nor CopiedUntil.
 	BackupVersion uint64 `json:"backup_version,omitempty"`
 }
@@ -75,6 +76,8 @@ type Failover struct {
 	// Source is what the directory followed, and CopiedUntil that of BackupSummary. Both are zero if unknown.
 	Source      Origin    `json:"source,omitzero"`
 	CopiedUntil time.Time `json:"copied_until,omitzero"`
+	// HasRetention means that the bucket may have dated its copies by their arrival.
+	HasRetention bool `json:"has_retention,omitempty"`
 	// Expiries has the tiles that the bucket's lifecycle rules had expired by At.
 	Expiries []Expiry `json:"expiries,omitempty"`
 }

@@ -70,7 +70,10 @@ func (t followerTable) describeFailover(current *clustermap.Map, name clustermap
 	if bucket.Backup.FailedOverAt.IsZero() {
 		return nil
 	}
-	failover := &clustermap.Failover{At: bucket.Backup.FailedOverAt, Expiries: clustermap.ListExpiries(bucket.Lifecycle, name.Prefix, bucket.Backup.FailedOverAt)}
+	failover := &clustermap.Failover{
+		At: bucket.Backup.FailedOverAt, HasRetention: bucket.Policy.Retention > 0,
+		Expiries: clustermap.ListExpiries(bucket.Lifecycle, name.Prefix, bucket.Backup.FailedOverAt),
+	}
 	t, _ = t.selectValid(current)
 	for _, record := range t {
 		if origins := record.Progress.Origins; record.Bucket == name.Bucket && strings.HasPrefix(name.Prefix, record.Prefix) && len(origins) > 0 {

@@ -179,9 +179,10 @@ func (l *leader) commitFollower(request *protocol.FollowerRequest) (stored *clus
 			return nil, failure
 		}
 		current := &l.group.getState().Map
+		backup := current.Buckets[request.Follower.Bucket].Backup
 		return &clustermap.Follower{
 			Progress: clustermap.FollowerProgress{Origins: l.group.getFollowers().listOrigins(current, request.Follower.FollowerName)},
-			Summary:  clustermap.BackupSummary{ResetAt: current.Buckets[request.Follower.Bucket].Backup.ResetAt},
+			Summary:  clustermap.BackupSummary{ResetAt: backup.ResetAt, HasFailedBack: backup.HasFailedBack},
 			Failover: l.group.getFollowers().describeFailover(current, request.Follower.FollowerName),
 		}, nil
 	}

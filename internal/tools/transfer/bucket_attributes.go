@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,25 +54,59 @@ func (i *bucketImporter) mayBeRestored(listed s3client.Entry, existing *client.I
 	return element.Load() != hash
 }
 
-// compareFutureAttributes reports for each entry whether it is dated after now, hasTruncatedTime or mayBeRestored, and its copy in existing
-// has the same content but may have other attributes. The times cannot show a change of such a copy.
+// compareFutureAttributes reports for each entry whether its copy in existing has the same content but may have other
+// attributes, although the times cannot show that.
 func (i *bucketImporter) compareFutureAttributes(ctx context.Context, entries []s3client.Entry, existing []client.Result, now time.Time) []bool {
 	var indexes []int
+	var compared []s3client.Entry
 	for index, listed := range entries {
-		if stored := &existing[index]; stored.Err == nil && (listed.ModifiedAt.After(now) || hasTruncatedTime(&stored.Info, listed) || i.mayBeRestored(listed, &stored.Info)) && hasContent(&stored.Info, listed) {
-			indexes = append(indexes, index)
+		if stored := &existing[index].Info; existing[index].Err == nil && hasContent(stored, listed) &&
+			(listed.ModifiedAt.After(now) || hasTruncatedTime(stored, listed) || i.mayBeRestored(listed, stored) || i.policy.mayBeRedated(listed, stored)) {
+			indexes, compared = append(indexes, index), append(compared, listed)
 		}
 	}
 	mayDiffer := make([]bool, len(entries))
-	sched.RunLimited(sched.Real{}, len(indexes), i.RequestCount, func(position int) {
+	for position, source := range i.readHeaders(ctx, compared) {
 		index := indexes[position]
-		source, err := i.Source.HeadObject(ctx, entries[index])
-		mayDiffer[index] = err != nil || !reflect.DeepEqual(normalizeAttributes(source.Attributes), normalizeAttributes(existing[index].Info.Attributes))
+		mayDiffer[index] = source == nil || !reflect.DeepEqual(normalizeAttributes(source.Attributes), normalizeAttributes(existing[index].Info.Attributes))
 		if !mayDiffer[index] {
 			i.addExactCopy(entries[index], existing[index].Info.ModifiedAt)
 		}
-	})
+	}
 	return mayDiffer
+}
+
+// readHeaders returns nil for each entry whose read has failed. For small tiles, a batch read with their content is faster than single requests.
+func (i *bucketImporter) readHeaders(ctx context.Context, entries []s3client.Entry) []*s3client.Headers {
+	const maxBatchedSize, batchKeyCount = 64 << 10, 256
+	results := make([]*s3client.Headers, len(entries))
+	var smallIndexes []int
+	for index, listed := range entries {
+		if i.Source.IsStripeseal() && listed.Size <= maxBatchedSize {
+			smallIndexes = append(smallIndexes, index)
+		}
+	}
+	batches := slices.Collect(slices.Chunk(smallIndexes, batchKeyCount))
+	sched.RunLimited(sched.Real{}, len(batches), batchConcurrency, func(number int) {
+		var listed []s3client.Entry
+		var contents [][]byte
+		discarded := make([]byte, maxBatchedSize)
+		for _, index := range batches[number] {
+			listed, contents = append(listed, entries[index]), append(contents, discarded[:entries[index].Size])
+		}
+		headers, _ := i.Source.ReadBatch(ctx, listed, contents, 0)
+		for position, index := range batches[number] {
+			results[index] = headers[position]
+		}
+	})
+	sched.RunLimited(sched.Real{}, len(entries), i.RequestCount, func(index int) {
+		if results[index] != nil {
+			return
+		} else if headers, err := i.Source.HeadObject(ctx, entries[index]); err == nil {
+			results[index] = &headers
+		}
+	})
+	return results
 }
 
 // normalizeAttributes removes the differences that depend on how an object was read.

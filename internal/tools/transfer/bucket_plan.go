@@ -83,8 +83,8 @@ type copyPolicy struct {
 	retention    time.Duration
 	// failoverCopiedUntil, unless zero, means that the destination followed the source until this time, and has failed over.
 	failoverCopiedUntil time.Time
-	// sourceFailedOverAt, unless zero, means that the source followed the destination, and failed over at this time.
-	sourceFailedOverAt time.Time
+	// sourceFailover is zero unless the source followed the destination, and has failed over.
+	sourceFailover clustermap.Failover
 	// bucket, lifecycle and holds are those of the destination.
 	bucket    string
 	lifecycle []client.LifecycleRule
@@ -100,23 +100,30 @@ func (p copyPolicy) decideCopy(planned objectCopy, existing *client.Info, now ti
 		order, isInFuture := listed.CompareTime(existing.ModifiedAt), listed.ModifiedAt.After(now)
 		// A restore after a failover gives a later change an earlier time.
 		wasCopied := listed.ModifiedAt.Before(p.failoverCopiedUntil)
-		// Under a retention, a source that was the destination's backup has dated each copy by its arrival.
-		isOwnCopy := listed.ModifiedAt.Before(p.sourceFailedOverAt)
 		isProtected := !p.overwritesNewer && (order < 0 || wasCopied || isInFuture || order == 0 && listed.ModifiedAt.Nanosecond() == 0)
 		switch {
 		// Without an ETag, only an equal time shows that the content is the same.
-		case hasContent(existing, listed) && !planned.hasOtherAttributes && (order == 0 || (isProtected || isInFuture || hasTruncatedTime(existing, listed) || p.hasRetention && order < 0 || isOwnCopy && order > 0) && listed.ETag != ""):
+		case hasContent(existing, listed) && !planned.hasOtherAttributes && (order == 0 || (isProtected || isInFuture || hasTruncatedTime(existing, listed) || p.hasRetention && order < 0 || p.mayBeRedated(listed, existing)) && listed.ETag != ""):
 			return decisionCurrent
 		case isProtected:
 			return decisionNewer
 		}
 	}
 	// Every run would copy such a tile again, for the rule to delete it.
-	isRetained := p.hasRetention && now.Sub(listed.ModifiedAt) < p.retention
-	if !isRetained && p.holds.Find(p.bucket, planned.key) == nil && p.isExpired(planned.key, listed.ModifiedAt, now) {
+	if !p.isRetained(listed.ModifiedAt, now) && p.holds.Find(p.bucket, planned.key) == nil && p.isExpired(planned.key, listed.ModifiedAt, now) {
 		return decisionExpired
 	}
 	return decisionCopy
+}
+
+// mayBeRedated reports whether the times of a failback may differ only because a retention has dated a copy by its arrival.
+func (p copyPolicy) mayBeRedated(listed s3client.Entry, existing *client.Info) bool {
+	order := listed.CompareTime(existing.ModifiedAt)
+	return listed.ModifiedAt.Before(p.sourceFailover.At) && (order > 0 && p.sourceFailover.HasRetention || order < 0 && p.hasRetention)
+}
+
+func (p copyPolicy) isRetained(modifiedAt, now time.Time) bool {
+	return p.hasRetention && now.Sub(modifiedAt) < p.retention
 }
 
 func (p copyPolicy) isExpired(key string, modifiedAt, now time.Time) bool {

@@ -41,10 +41,10 @@ func (i *bucketImporter) findFailoverCopiedUntil(ctx context.Context) (time.Time
 
 // checkBackupExpiries returns a suspension if one of absentKeys may be absent only because the source's own lifecycle rules
 // skipped or expired it while the source was a backup. stored has those tiles of the destination.
-func (r *round) checkBackupExpiries(absentKeys []string, stored []protocol.ListedTile) error {
+func (r *round) checkBackupExpiries(ctx context.Context, absentKeys []string, stored []protocol.ListedTile) error {
 	failover := r.sourceFailover.Load()
 	isFirstScanPending := slices.ContainsFunc(r.progress.DeleteScans, func(scan clustermap.DeleteScan) bool { return scan.IsConfirmed })
-	if failover == nil || len(failover.Expiries) == 0 || !isFirstScanPending {
+	if failover == nil || len(failover.Expiries) == 0 || !isFirstScanPending || r.hasConfirmedExpiries.Load() {
 		return nil
 	}
 	now := time.Now()
@@ -55,9 +55,22 @@ func (r *round) checkBackupExpiries(absentKeys []string, stored []protocol.Liste
 		}
 		absentKeys = absentKeys[1:]
 		modifiedAt := time.UnixMilli(listed.ModifiedAt)
-		if clustermap.IsExpired(failover.Expiries, listed.Key, modifiedAt) && !r.importer.policy.isExpired(r.importer.getDestinationName(listed.Key), modifiedAt, now) {
-			return suspension("the source's own lifecycle rules had expired tiles by its failover that no rule of this bucket expires, as found at " + formatNow())
+		if policy := &r.importer.policy; clustermap.IsExpired(failover.Expiries, listed.Key, modifiedAt) && !policy.isRetained(modifiedAt, now) &&
+			!policy.isExpired(r.importer.getDestinationName(listed.Key), modifiedAt, now) {
+			return r.requireConfirmedExpiries(ctx)
 		}
 	}
+	return nil
+}
+
+// requireConfirmedExpiries returns a suspension unless the destination's last reset was more than a step of a failback.
+func (r *round) requireConfirmedExpiries(ctx context.Context) error {
+	stored, err := r.store.UpdateFollower(ctx, protocol.FollowerRequest{Follower: clustermap.Follower{FollowerName: r.record.FollowerName}, ListsOrigins: true})
+	if err != nil && !errors.Is(err, client.ErrInvalid) {
+		return err
+	} else if err != nil || stored.Summary.ResetAt.IsZero() || stored.Summary.HasFailedBack {
+		return suspension("the source's own lifecycle rules had expired tiles by its failover that no rule of this bucket expires, as found at " + formatNow())
+	}
+	r.hasConfirmedExpiries.Store(true)
 	return nil
 }

@@ -1,6 +1,8 @@
 package transfer
 
 import (
+	"bytes"
+	"io"
 	"maps"
 	"net/http"
 	"strings"
@@ -21,6 +23,9 @@ func TestFailback(t *testing.T) {
 	for bucket, test := range map[string]func(forward, reverse *sitePair){
 		"own-rule": testFailbackKeepsWhatOnlyTheBackupExpires, "same-rule": testFailbackWithEqualRulesDeletes, "restored": testFailbackKeepsARestore,
 		"unchanged": testFailbackRewritesNoUnchangedTile, "attributes": testRestoredAttributesAreCopiedUnderARetention,
+		"confirmed": testResetConfirmsTheExpiriesOfAFailedOverSource, "retained": testRetainedTileSuspendsNoFailback,
+		"plain-metadata":    func(p, reverse *sitePair) { checkFailbackCopiesAttributes(p, reverse, 0) },
+		"retained-metadata": func(p, reverse *sitePair) { checkFailbackCopiesAttributes(p, reverse, time.Second) },
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			t.Parallel()
@@ -50,11 +55,7 @@ func (p *sitePair) requireContent(target site, key, expected string) {
 }
 
 func testFailbackKeepsWhatOnlyTheBackupExpires(p, reverse *sitePair) {
-	p.putOldTile("old/1")
-	p.putTiles(p.main, "first", "new/1")
-	p.setExpiryRule(p.backup)
-	p.copyOnce(nil)
-	p.failOver()
+	p.failOverWithoutOldTile()
 	reverse.startFollower(nil)
 	state := reverse.waitUntilCurrent()
 	if p.requireContent(p.main, "old/1", "first"); !strings.Contains(state.Suspension, "lifecycle rules") {
@@ -67,6 +68,63 @@ func testFailbackKeepsWhatOnlyTheBackupExpires(p, reverse *sitePair) {
 	reverse.waitUntilCurrent()
 	p.requireContent(p.main, "old/1", "first")
 	p.requireContent(p.backup, "old/1", "first")
+}
+
+// failOverWithoutOldTile leaves "old/1" only at the main site.
+func (p *sitePair) failOverWithoutOldTile() {
+	p.putOldTile("old/1")
+	p.putTiles(p.main, "first", "new/1")
+	p.setExpiryRule(p.backup)
+	p.copyOnce(nil)
+	p.failOver()
+}
+
+func testResetConfirmsTheExpiriesOfAFailedOverSource(p, reverse *sitePair) {
+	p.failOverWithoutOldTile()
+	reverse.copyOnce(nil)
+	reverse.failOver()
+	reverse.resetBackup()
+	reverse.copyOnce(nil)
+	p.requireContent(p.main, "old/1", "first")
+	reverse.resetBackup()
+	reverse.startFollower(nil)
+	reverse.requireMirror()
+}
+
+func testRetainedTileSuspendsNoFailback(p, reverse *sitePair) {
+	p.failOverWithoutOldTile()
+	requireNoError(p.t, p.main.store.SetBucketSettings(p.t.Context(), p.bucket, client.BucketSettings{Retention: new(2 * studyAge)}))
+	reverse.startFollower(nil)
+	if state := reverse.waitUntilCurrent(); state.Suspension != "" {
+		p.t.Fatalf("the suspension is %q, expected none", state.Suspension)
+	}
+	p.requireContent(p.main, "old/1", "first")
+}
+
+// The main site's versions have the content of the backup's, other metadata, and an earlier or a later time.
+func checkFailbackCopiesAttributes(p, reverse *sitePair, retention time.Duration) {
+	ctx := p.t.Context()
+	newVersion := func(key, patient string, age time.Duration) client.Tile {
+		return client.Tile{Key: key, Data: []byte("first"), Attributes: client.Attributes{Metadata: map[string]string{"patient": patient}}, ModifiedAt: time.Now().Add(-age)}
+	}
+	ages := map[string]time.Duration{"a/earlier": 2 * studyAge, "a/later": studyAge / 2}
+	for key := range ages {
+		p.putAfterRetention(p.main, newVersion(key, "right", studyAge))
+	}
+	p.copyOnce(nil)
+	for key, age := range ages {
+		p.putAfterRetention(p.main, newVersion(key, "wrong", age))
+	}
+	for _, target := range []site{p.main, p.backup} {
+		requireNoError(p.t, target.store.SetBucketSettings(ctx, p.bucket, client.BucketSettings{Retention: &retention}))
+	}
+	p.failOver()
+	reverse.copyOnce(nil)
+	for key := range ages {
+		if _, info, err := p.main.store.Get(ctx, p.bucket, key); info.Attributes.Metadata["patient"] != "right" {
+			p.t.Errorf("%q has the metadata %q and %v, expected that of the backup", key, info.Attributes.Metadata, err)
+		}
+	}
 }
 
 func testFailbackWithEqualRulesDeletes(p, reverse *sitePair) {
@@ -126,10 +184,12 @@ func (p *sitePair) putAfterRetention(target site, replacement client.Tile) {
 func testRestoredAttributesAreCopiedUnderARetention(p, _ *sitePair) {
 	ctx := p.t.Context()
 	requireNoError(p.t, p.backup.store.SetBucketSettings(ctx, p.bucket, client.BucketSettings{Retention: new(time.Second)}))
-	var headCount atomic.Int64
+	var readCount atomic.Int64
 	p.intercept.Store(new(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) bool {
-		if request.Method == http.MethodHead && strings.HasSuffix(request.URL.Path, "/neighbor") {
-			headCount.Add(1)
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if strings.HasSuffix(request.URL.Path, "/neighbor") || request.URL.Query().Has("archive") && bytes.Contains(body, []byte("/neighbor")) {
+			readCount.Add(1)
 		}
 		return false
 	}))
@@ -150,7 +210,7 @@ func testRestoredAttributesAreCopiedUnderARetention(p, _ *sitePair) {
 	}
 	p.putTiles(p.main, "first", formatKeys("a/%d", 500)[2:]...)
 	p.putTiles(p.main, "first", formatKeys("a/z%d", 500)...)
-	if p.waitUntilCurrent(); headCount.Load() != 0 {
-		p.t.Fatalf("the follower has compared its own copy %d times, expected 0", headCount.Load())
+	if p.waitUntilCurrent(); readCount.Load() != 1 {
+		p.t.Fatalf("the follower has read an unchanged tile %d times, expected 1", readCount.Load())
 	}
 }

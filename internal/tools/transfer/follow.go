@@ -71,7 +71,9 @@ type follower struct {
 	destination clustermap.Origin
 	// sourceFailover is nil unless the source has failed over.
 	sourceFailover atomic.Pointer[clustermap.Failover]
-	exactCopies    exactCopySet
+	// hasConfirmedExpiries caches a nil result of requireConfirmedExpiries until the next claim.
+	hasConfirmedExpiries atomic.Bool
+	exactCopies          exactCopySet
 	// progress may be ahead of what is stored. See saveRecord.
 	progress clustermap.FollowerProgress
 	// roundCursor is the one after the changes of the last round that has begun.

@@ -187,8 +187,9 @@ func (f *follower) copySettings(ctx context.Context, source clustermap.Bucket, c
 			settings.MetadataGraceTime = &source.Policy.MetadataGraceTime
 		}
 	}
-	// A shorter grace time would deny the copy of an overwrite that the source has accepted.
-	if own.Policy.Retention > 0 && !own.Policy.IsLocked && source.Policy.MetadataGraceTime > own.Policy.MetadataGraceTime {
+	// A shorter grace time would deny the copy of an overwrite that the source has accepted. A grace time of 0 stays,
+	// because only that keeps a source from replacing the metadata.
+	if own.Policy.MetadataGraceTime > 0 && !own.Policy.IsLocked && source.Policy.MetadataGraceTime > own.Policy.MetadataGraceTime {
 		settings.MetadataGraceTime = &source.Policy.MetadataGraceTime
 	}
 	if source.HasWholeDirectories && !own.HasWholeDirectories {

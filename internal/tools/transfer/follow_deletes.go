@@ -111,7 +111,7 @@ func (r *round) visitAbsentKeys(ctx context.Context, ranges []tile.SlideRange, l
 	return visitRanges(ctx, r.importer.listDestinationRanges, slices.Clone(ranges), func(ctx context.Context, ranges []tile.SlideRange, page protocol.SlideRangePage) error {
 		keys, err := r.importer.findAbsentKeys(ctx, ranges, page, listed)
 		if err == nil {
-			err = r.checkBackupExpiries(keys, page.Tiles)
+			err = r.checkBackupExpiries(ctx, keys, page.Tiles)
 		}
 		if err != nil {
 			return err

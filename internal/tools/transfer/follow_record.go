@@ -94,6 +94,7 @@ func (f *follower) claimRecord(ctx context.Context) error {
 		return err
 	}
 	f.record = record
+	f.hasConfirmedExpiries.Store(false)
 	f.claim.Store(&record)
 	f.Logger.Info("following", "source", f.record.Source, "destination", f.record.Bucket+"/"+f.record.Prefix, "partition", f.record.Partition, "has_cursor", !f.progress.IsComparing)
 	return nil

@@ -71,7 +71,7 @@ func (f *follower) newRound(ctx context.Context, plan roundPlan) (*round, error)
 	r.importer.onUnsettled = r.addUnsettled
 	err := r.importer.loadPolicy(ctx)
 	if failover := f.sourceFailover.Load(); failover != nil && failover.Source.Overlaps(f.destination) {
-		r.importer.policy.sourceFailedOverAt = failover.At
+		r.importer.policy.sourceFailover = *failover
 	}
 	return r, err
 }

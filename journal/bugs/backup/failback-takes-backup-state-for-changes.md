@@ -8,8 +8,10 @@
 |---|---|---|
 | A lifecycle rule that only the backup had skipped an old study. The reverse follower then deleted the only copy. | During its first scan, a follower suspends its deletes at a tile that the source's rules had expired by its failover, unless its own rules expire it too. | `own-rule`, `same-rule` |
 | The import of step 1 replaced tiles that had been restored at the backup site, since a restored tile keeps its old time. | A version from before the last `complete_until` was already copied, so a tile that differs is a later change. | `restored` |
-| Under a retention, the reverse follower rewrote every unchanged tile, and restarted its age. | A source that was the destination's backup has dated its copies by their arrival, so equal content from before its failover is current. | `unchanged` |
+| Under a retention, the reverse follower rewrote every unchanged tile, and restarted its age. | A source that was the destination's backup has dated its copies by their arrival, so a tile from before its failover with equal content and attributes is current. | `unchanged` |
 
+- **The first fix caused two bugs,** which a second tester, a model, showed. It took equal content for current without comparing the attributes, also without a retention, and so lost metadata (`plain-metadata`, `retained-metadata`).
+  And no reset ended its suspension, since a main site stays failed over. A reset that is no step of a failback now confirms it, and a tile that the retention keeps causes none (`confirmed`, `retained`).
 - **Rejected:** keeping the expired tiles without a suspension. Both directions of a failback look the same, and a main site stays failed over, so the backup would have kept the main site's real expiries for ever.
-- **Cost:** a rule that is added at the backup site after its failover also suspends the failback. Step 1 names an overwrite from the very second of `complete_until` as possibly newer, since it lists whole seconds.
+- **Cost:** under a retention, each comparison after a failover reads the small tiles whose times differ, for their attributes. Step 5 needs a second reset if the main site's rules expired tiles that the backup site kept during its failover. A rule that is added at the backup site after its failover also suspends the failback. Step 1 names an overwrite from the very second of `complete_until` as possibly newer, since it lists whole seconds.
 - **Not covered:** step 1 copies the main site's changes from after `complete_until` by design, also if they were the damage. The manual says so.
