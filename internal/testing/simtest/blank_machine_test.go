@@ -6,6 +6,7 @@ import (
 
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
+	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -59,5 +60,20 @@ func TestReplacementWaitsUntilTheDataIsReadableWithoutItsPredecessor(t *testing.
 		r.WaitForStatus("nine nodes", time.Minute, func(current *status.Status) bool { return len(current.Nodes) == 9 && current.Health == status.HealthOK })
 		r.readAll()
 		r.checkHistory()
+	})
+}
+
+func TestKnownBugStoppedNodeLosesItsIDToABlankMachine(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "has the ID of the stopped node", func(t *testing.T) {
+		runTrial(t, blankMachineOptions, func(r *trial) {
+			r.uploadSlides(4)
+			r.WaitUntilHealthy()
+			id := r.Machines[8].Node.Identity.NodeID
+			blank := r.reassignAddresses(r.Machines[8])[0]
+			if r.Sleep(10 * time.Second); blank.Node != nil && blank.Node.Identity.NodeID == id {
+				r.Fatalf("the blank machine has the ID of the stopped node, %d", id)
+			}
+		})
 	})
 }

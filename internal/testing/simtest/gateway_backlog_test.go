@@ -25,6 +25,8 @@ type stormLoad struct {
 	loadPercent int
 	// unbatchedCost is added to putCost for a put that has queued for less than batchingTime.
 	unbatchedCost time.Duration
+	// steadyQueueLength is the queue that the load needs without any fault.
+	steadyQueueLength int
 }
 
 // queuedGateway is a gateway with one processor, whose requests wait in the kernel. Its callers close their
@@ -126,7 +128,7 @@ func TestRetryStormEndsNearSaturation(t *testing.T) {
 func TestKnownBugRetryStormLastsIfOnlyLongQueuesSustainTheLoad(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "10s after a pause of", func(t *testing.T) {
-		checkRetryStorms(t, 1, stormLoad{loadPercent: 85, unbatchedCost: putCost * 4 / 10})
+		checkRetryStorms(t, 1, stormLoad{loadPercent: 85, unbatchedCost: putCost * 4 / 10, steadyQueueLength: 30})
 	})
 }
 
@@ -147,7 +149,7 @@ func checkRetryStorms(t *testing.T, seed uint64, load stormLoad) {
 				machine.Process.Resume()
 			}
 			resumedAt := r.World.Now()
-			for g.offerPuts(time.Second); len(g.queue) > 10 || g.limiter.HasLimit() || r.World.Now()-g.lastFailureAt < time.Second; g.offerPuts(time.Second) {
+			for g.offerPuts(time.Second); len(g.queue) > 10+g.steadyQueueLength || g.limiter.HasLimit() || r.World.Now()-g.lastFailureAt < time.Second; g.offerPuts(time.Second) {
 				if r.World.Now()-resumedAt > maxRecoveryTime {
 					r.Fatalf("%v after a pause of %d machines, with a timeout of %v: the last failure was at %v, %d requests are queued, and HasLimit is %t",
 						maxRecoveryTime, len(paused), g.timeout, g.lastFailureAt, len(g.queue), g.limiter.HasLimit())
