@@ -557,6 +557,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Outboxes filled the SSDs, and flat keys filled the feed](bugs/overload/feed-queues-have-no-bound.md)
 - [A gateway's limit outlived the overload](bugs/overload/limit-outlives-overload.md)
 - [Excess reads filled the run queue, and live nodes appeared to have failed](bugs/overload/reads-fill-the-run-queue.md)
+- [Refusals can outlast a pause near saturation (open)](bugs/overload/retry-storm-near-saturation.md)
 - [A second change of the leader sent puts twice more](bugs/overload/second-leader-change-resends-puts.md)
 - [Several slow nodes were avoided late, and stalling nodes regained their shards](bugs/overload/several-slow-nodes-and-returning-leaders.md)
 - [Reads did not decode around two slow nodes](bugs/overload/two-slow-nodes-are-read.md)

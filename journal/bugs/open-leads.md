@@ -296,11 +296,10 @@ Nobody attacked the fixes of the last finds: the failback's revocations, the att
 
 **Seen, and not fixed:**
 
-- `TestStallsDoNotMultiplyAttempts` exceeds its limits with seeds 7 and 15. `TestRandomRecoveries` required a tile although it had made the checkpoints fail; [its model was wrong](recovery/model-requires-a-failed-checkpoint.md).
+- `TestRandomRecoveries` required a tile although it had made the checkpoints fail; [its model was wrong](recovery/model-requires-a-failed-checkpoint.md).
 - On 50 machines, [one run of three](../measurements/fleet-level-4.md) had a stall of 31 s.
 
 **From reading:**
 
-- The limits of concurrent restores, prefix deletes and JSON calls on a node are estimates.
 
 **Not run:** wrong clocks on processes, Lightning by a tester, the CRT client, `haproxy.cfg` with lost responses, the rotation of secrets, and restores over an audit log of gigabytes.

@@ -12,3 +12,5 @@
   Giving the ID back would lose what its successor has stored since. So it now joins under a new ID, once the cluster has full redundancy, and relabels its disks, whose chunks become orphans
   (`TestDisplacedNodeReturnsUnderANewID`). That needs set-aside state: without it, the disks may have been taken from the running node. Its data is rebuilt once, as for any replacement.
 - **Failed attempt.** Refusing such a join while more than two nodes are down in the map. The case still failed, probably because nodes that have just stopped are still up there.
+- **Second failed attempt.** Every blank machine got a new ID. The stopped node then keeps its own (`TestKnownBugStoppedNodeLosesItsIDToABlankMachine` passed), but each ordinary replacement pays for it:
+  five nodes had full redundancy only after the repair delay (24 s instead of 3, with a delay of 20 s), and kept a lost node that must be removed by hand. The two cases look the same until the stopped node starts, so one of them must pay, and it stays the rare one.
