@@ -708,6 +708,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The salvage of a broken stripe never finished on a full cluster](bugs/recovery/salvage-needs-capacity.md)
 - [A split or a put during `recover` left tiles out of all listings](bugs/recovery/split-during-recovery-hides-tiles.md)
 - [A recovery from a stopped survivor lost the tiles that were compacted after it stopped](bugs/recovery/stale-survivor-loses-compacted-tiles.md)
+- [A request during a forced recovery crashed a node](bugs/recovery/status-of-a-replica-without-members.md)
 - [Listings failed after a recovery has undone the delete of an indexed slide](bugs/recovery/undone-delete-fails-listings.md)
 - [The health stays `unavailable` after a recovery has undone deletes](bugs/recovery/undone-deletes-keep-health-unavailable.md)
 - [The chunks of a shard that a recovery had undone were never freed](bugs/recovery/undone-shard-leaks-chunks.md)

@@ -347,14 +347,15 @@ func (r *replica) GetStatus() Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	status := Status{Leader: r.leaderID.getNode()}
+	// It is nil until the replica has a membership.
+	table := r.table.Load()
 	if r.leader == nil {
 		// A request has reached a follower, perhaps because the leader has failed.
 		r.suspectLeader()
 		r.host.noteActivity()
-		status.IsInMinority = !r.table.Load().hasLiveQuorum()
+		status.IsInMinority = table == nil || !table.hasLiveQuorum()
 		return status
 	}
-	table := r.table.Load()
 	status.HealthyVoterCount, status.MinPayloadCopies = 1, r.leader.redundancyCheck.getMinCopies(table)
 	status.LostPayloads, status.HasUndecodablePayload = r.leader.redundancyCheck.lostPayloads, r.leader.redundancyCheck.hasUndecodablePayload
 	status.IsStagingUnderPressure, status.Refusal = r.host.getSpace().isUnderPressure(), r.findRefusal()
