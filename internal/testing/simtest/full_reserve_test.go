@@ -9,6 +9,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
+	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/testing/simcluster"
 )
 
@@ -41,9 +42,15 @@ func TestFullClusterReclaimsTheSegmentsThatItsCheckpointNeeds(t *testing.T) {
 			r.Require(result.Err)
 		}
 		r.Sleep(time.Second)
-		r.WaitForStatus("a quarter of the deleted bytes reclaimed", time.Minute, func(current *status.Status) bool {
-			return current.DeadBytes <= int64(len(deletedKeys)*tileSize)*3/4
-		})
+		// The smaller checkpoint can end the pressure first. Puts must then be accepted, and bring it back.
+		for deadline := r.World.Now() + time.Minute; r.GetStatus().DeadBytes > int64(len(deletedKeys)*tileSize)*3/4; r.Sleep(time.Second) {
+			if r.World.Now() > deadline {
+				r.Fatalf("%d of %d deleted bytes are dead, expected a quarter reclaimed", r.GetStatus().DeadBytes, len(deletedKeys)*tileSize)
+			}
+			if clustermap.GetFillPercent(r.Machines[0].Node.Agent.GetMap().Nodes) < compaction.PressureFillPercent {
+				putTilesNamed(r.Cluster, store, 20, 6000, func(int) string { return fmt.Sprint("later/", r.random.Int()) })
+			}
+		}
 	})
 }
 

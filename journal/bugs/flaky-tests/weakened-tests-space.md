@@ -16,3 +16,8 @@ Before 819f68eb it deleted one slide, and required both some repair and a disk u
 Its disk has 160 KiB free, of which 102 KiB are the reserve of compaction, and a chunk has 64 KiB. To repair it would take the space that lets a full cluster free any.
 
 `TestRepairFillsANodeThatHasLostCapacityUpToItsReserve` has the old load, on four seeds. It requires that less than one chunk is left above the reserve, which one repaired chunk did not prove. The present test stays too.
+
+## `TestFullClusterReclaimsTheSegmentsThatItsCheckpointNeeds`
+
+It required a quarter of the deleted bytes back without puts, and failed with one of eight seeds, on d058243f too. The smaller checkpoint had ended the pressure, at 84% in the map, and the load had written 2.16x.
+It now puts tiles while the map shows no pressure, and requires that they are accepted. The quarter and the minute are the same. Nobody else has reviewed this.
