@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"strings"
 	"time"
 
 	"stripeseal/internal/base/sched"
@@ -16,7 +15,8 @@ import (
 // A restored copy of an SSD may lack commits that only two other voters have seen. So if the journal is not the file that
 // the node last used, each of its replicas needs the reports of three voters, of which one then reveals a rollback.
 
-// journalIdentityFileName has the result of journal.GetIdentity. It needs feature level 3.
+// journalIdentityFileName has the result of journal.GetIdentity. It needs feature level 3, and the generation
+// level 4, because version 3.0 would take it for a sign of a copy.
 const journalIdentityFileName = "replication-file-identity"
 
 // readJournalIdentity returns "" if no identity is recorded.
@@ -31,22 +31,30 @@ func (h *Host) readJournalIdentity() (string, error) {
 // checkJournalIdentity marks the replicas that the node has at its start if its journal is a copy.
 func (h *Host) checkJournalIdentity() error {
 	recorded, readErr := h.readJournalIdentity()
-	identity, err := journal.GetIdentity(h.config.Disk)
-	if err := errors.Join(readErr, err); err != nil || identity == recorded {
+	identity, generation, err := journal.GetIdentity(h.config.Disk)
+	if err := errors.Join(readErr, err); err != nil || identity+generation == recorded {
 		return err
 	}
-	// Version 3.0 has recorded no generation.
-	if recorded != "" && !strings.HasPrefix(identity, recorded+" ") {
+	if recorded != "" && recorded != identity {
 		h.config.Logger.Warn("the journal has been copied or restored, so each replica waits for three other voters")
 		for _, r := range h.replicas.list() {
 			r.runLocked(func() { r.election.isFromCopy = true })
 		}
 	}
-	h.unrecordedIdentity = identity
+	if recorded != identity {
+		h.unrecordedIdentity = identity
+	}
+	if generation != "" {
+		h.unrecordedFullIdentity = identity + generation
+	}
 	return nil
 }
 
 func (h *Host) startIdentityRecord(current *clustermap.Map) {
+	if identity := h.unrecordedFullIdentity; identity != "" && current.HasLevel(clustermap.Level4) {
+		h.unrecordedIdentity, h.unrecordedFullIdentity = "", ""
+		h.scheduler.Go(func() { h.recordJournalIdentity(identity) })
+	}
 	if identity := h.unrecordedIdentity; identity != "" && current.HasLevel(clustermap.Level3) {
 		h.unrecordedIdentity = ""
 		h.scheduler.Go(func() { h.recordJournalIdentity(identity) })

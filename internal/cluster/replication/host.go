@@ -107,6 +107,8 @@ type Host struct {
 	optional       optionalTransfers
 	// unrecordedIdentity belongs to the ticker. It is the journal's identity until its record is started, or empty.
 	unrecordedIdentity string
+	// unrecordedFullIdentity is that with its generation, or "".
+	unrecordedFullIdentity string
 	// indexCurrentTick belongs to the ticker. It is the last tick without an index backlog.
 	indexCurrentTick int64
 	hasIndexBacklog  atomic.Bool

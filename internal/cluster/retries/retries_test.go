@@ -9,6 +9,7 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/testing/knownbug"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -238,4 +239,13 @@ func TestSettledResponseStaysSettledAfterACrashOfItsGateway(t *testing.T) {
 		}
 		states[0] = crashedState
 	}
+}
+
+// The retry of a lost response has the same input; see journal/bugs/write-ordering/equal-call-uses-up-refusals.md.
+func TestKnownBugCommandWithManyConnectionsFailsJustAfterAnInterruptedOne(t *testing.T) {
+	knownbug.ExpectFailure(t, "all attempts are refused", func(t *testing.T) {
+		if countRefusals(newDetector(protocol.ResponseState{PeerEndAge: time.Second}), commandDigest, 0, newApplied(0)) >= commandDigest.MaxAttemptCount {
+			t.Error("all attempts are refused")
+		}
+	})
 }

@@ -76,12 +76,12 @@ func readManifest(file device.File) (manifest, error) {
 }
 
 // GetIdentity returns the device.GetFileIdentity and GetFileGeneration of the only file that a journal never replaces.
-func GetIdentity(disk device.Disk) (string, error) {
+func GetIdentity(disk device.Disk) (identity, generation string, err error) {
 	file, err := disk.Open(manifestName)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
-	identity, err := device.GetFileIdentity(file)
-	identity += device.GetFileGeneration(file)
-	return identity, errors.Join(err, file.Close())
+	identity, err = device.GetFileIdentity(file)
+	generation = device.GetFileGeneration(file)
+	return identity, generation, errors.Join(err, file.Close())
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/storage/device"
 )
@@ -83,5 +85,25 @@ func TestFirstGenerationOfAJournalIsNoCopy(t *testing.T) {
 		startIfStopped(s.Machines[:3]...)
 		s.Sleep(5 * time.Second)
 		s.requireAllReadable()
+	})
+}
+
+// Version 3.0 compares the whole record after a rollback.
+func TestGenerationOfAJournalIsNotRecordedBeforeLevel4(t *testing.T) {
+	runHistoryTrial(t, clustermap.Settings{Level: clustermap.Level3}, func(r *trial, _ *client.Client) {
+		machine := r.Machines[0]
+		restartWithRecord := func(ssd func() *device.MemoryDisk) string {
+			machine.Kill()
+			machine.SSD = ssd()
+			machine.Start()
+			r.Sleep(10 * time.Second)
+			record, err := machine.SSD.Clone().Attach(r.Main).ReadFile("replication-file-identity")
+			r.Require(err)
+			return string(record)
+		}
+		expected := restartWithRecord(machine.SSD.Clone)
+		if actual := restartWithRecord(machine.SSD.CopyFilesToSameInodes); actual != expected {
+			r.Fatalf("the record is %q, expected %q", actual, expected)
+		}
 	})
 }

@@ -45,6 +45,6 @@ in place of two, so one is from a voter that has seen any commit. Snapshots, `dd
 `TestOldFileCopyOfAMachineWaitsForAPeerThatHeardFromIt` covers it. The record was first named `journal-identity`, which every release takes for a damaged extent.
 
 A file system without birth times, such as XFS version 4 or ext4 with inodes of 128 bytes, left only the inode number, which a copy may get again. That was found by reading.
-The record now also has the inode's generation there. It is a suffix, so a record without one still matches, and an upgrade makes no node look copied. A rollback does, once, which costs a third report.
+The record now also has the inode's generation there. It is a suffix, so a record without one still matches, and an upgrade makes no node look copied. It is written only from level 4: a tester, a model, showed that a rollback otherwise looked copied, which stopped shards while two other nodes were down (`TestGenerationOfAJournalIsNotRecordedBeforeLevel4`).
 `TestOldFileCopyWithTheSameInodesWaitsForAPeerThatHeardFromIt` loses a tile without the fix, and `TestFirstGenerationOfAJournalIsNoCopy` covers the upgrade.
 On such an ext4, a real node kept its generation across a restart, and each of three copies had a new one. None of those copies got the old inode, so the loss itself ran only in the simulation.

@@ -46,7 +46,7 @@ A tester, a model, showed that the first version broke ordinary use: after Ctrl-
 The responses in flight at the signal are lost, and those commands change connections.
 
 A caller that has ended its connection knows of the loss, so its retries end within its backoffs. The rule now lasts only that long after a FIN or a reset, and the shared count runs beside it.
-A command that starts again at once can still fail once (`TestCommandWithManyConnectionsPassesAfterTheBackoffsOfAnInterruptedOne`). The response file has version 4.
+A command that ends within those 70 s can still fail, where d058243f succeeded: restarted after 3 s, s5cmd failed once and rclone twice. After 70 s both passed (`TestCommandWithManyConnectionsPassesAfterTheBackoffsOfAnInterruptedOne`). The response file has version 4.
 The model's s5cmd had backoffs of up to 100 s, and now has the real 60 s. It then still undid no write, and the three rows with losses failed 55, 1,093 and 924 calls.
 
 Ending the rule if no retry comes within seconds was not chosen: a new leader cannot know that, and s5cmd's later backoffs take 30 s.
@@ -70,5 +70,5 @@ The checker imitates a lost response by reading it, and then resetting the conne
 | The retry during a gateway's stop, and all three violations in two runs of the fix | Each first attempt went to a stopping gateway. Its response has `Connection: close`, so the checker's HTTP client had closed in order before the reset. |
 | The 404 for an applied self-copy, and rclone's second put | Each began while packets were dropped. A dropped reset leaves an idle connection that has acknowledged the response. No packets were captured, so this is inferred. |
 
-A copy of the checker drops no resets, and imitates no loss of a final response ([patch](../../measurements/history-checker-resets.patch)). Four runs of two minutes with it had no violation, the last with partitions and pauses too.
+A copy of the checker drops no resets, and imitates no loss of a final response ([patch](../../measurements/history-checker-resets.patch)). Five runs of two minutes with it had no violation, one of them with partitions and pauses too.
 A real caller gets there only if it gives up between its kernel's acknowledgement and its own read. The manual lists that.
