@@ -647,6 +647,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A `TileLoader` called a subclass's `set_epoch` only on a copy](bugs/python/torch-subclass-set-epoch-not-called.md)
 - [A TileLoader shortened the epochs of a plain loader of its dataset](bugs/python/torch-tile-loader-moves-plain-loader.md)
 - [A task that dask.distributed had withdrawn replaced a later write](bugs/python/withdrawn-dask-task-overwrites.md)
+- [A write waited for an event loop of dask that could not run](bugs/python/write-waits-for-a-stopped-loop.md)
 - [A cancelled Zarr write undid later writes](bugs/python/zarr-cancelled-set-overwrites.md)
 - [`nchunks_initialized` raised for the array `1` if `10` existed](bugs/python/zarr-counts-chunks-of-longer-name.md)
 - [Chunks of an interrupted Zarr call appeared in the array that replaced it](bugs/python/zarr-failed-set-outlives-delete-dir.md)

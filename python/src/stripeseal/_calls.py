@@ -1,5 +1,6 @@
 """Gives each write the Cancellation of the Zarr call or the dask computation that it belongs to."""
 
+import os
 import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +14,11 @@ from stripeseal._cancellation import Cancellation
 from stripeseal._dask_releases import wrap_dask_client
 from stripeseal._dask_task import guard_call, is_distributed_imported
 
-_call_cancellation: ContextVar[Cancellation] = ContextVar("call_cancellation")
+_call_cancellation: ContextVar[Cancellation | None] = ContextVar("call_cancellation")
+
+if hasattr(os, "register_at_fork"):
+    # The guard of the parent's call needs threads that a fork lacks.
+    os.register_at_fork(after_in_child=lambda: _call_cancellation.set(None))
 
 
 def watch_caller(cancellation: Cancellation, is_blocking: bool = False) -> AbstractContextManager[None]:

@@ -6,7 +6,6 @@ A failed `compute()` raises, and `Future.cancel` returns, before the client has 
 import os
 import uuid
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 from importlib import import_module
 from typing import Any
@@ -15,33 +14,33 @@ from stripeseal._dask_loop import flush_messages, get_running_loop, list_instanc
 from stripeseal._dask_releases import wait_for_ended_clients
 
 
-@dataclass(eq=False)
 class ClientGuard:
     """The WriteGuard of a call outside any task, and a part of that of a call within one."""
 
-    clients: list[Any]
-    is_cancelled: Callable[[], bool]
-    is_wait_limited: bool = True
+    def __init__(self, is_blocking: bool, is_cancelled: Callable[[], bool], is_wait_limited: bool = True) -> None:
+        self._is_cancelled, self._is_wait_limited = is_cancelled, is_wait_limited
+        self._clients: list[Any] = []
+        self._blocked_client_ids: set[str] = set()
+        for client in list_instances(import_module("distributed").Client._instances):
+            if client.status not in ("running", "closing", "connecting") or _is_inherited(client):
+                continue
+            if _is_loop_blocked(client, is_blocking):
+                self._blocked_client_ids.add(client.id)
+            elif client.status == "running":
+                self._clients.append(client)
 
     def confirm_write(self, timeout: float) -> None:
-        for client in self.clients:
+        for client in self._clients:
             if client.status == "running":
-                function = partial(flush_messages, client, timeout if self.is_wait_limited else None)
-                run_in_loop(client.loop.asyncio_loop, function, self.is_cancelled, timeout)
-        wait_for_ended_clients(self.is_cancelled, timeout)
+                function = partial(flush_messages, client, timeout if self._is_wait_limited else None)
+                run_in_loop(client.loop.asyncio_loop, function, self._is_cancelled, timeout)
+        wait_for_ended_clients(self._is_cancelled, timeout, self._blocked_client_ids)
 
 
-def list_clients(is_blocking: bool) -> list[Any]:
-    """Return the clients whose event loop can run during a call of this thread."""
-    clients, running_loop = [], get_running_loop()
-    for client in list_instances(import_module("distributed").Client._instances):
-        if client.status != "running" or _is_inherited(client):
-            continue
-        is_own_loop = client.loop.asyncio_loop is running_loop
-        # The loop of an asynchronous client belongs to the program, which may block it until this thread has ended.
-        if not is_blocking if is_own_loop else not client._asynchronous:
-            clients.append(client)
-    return clients
+def _is_loop_blocked(client: Any, is_blocking: bool) -> bool:
+    """The loop of an asynchronous client belongs to the program, which may block it until this thread has ended."""
+    loop = client.loop  # It is None once a closing client has stopped it.
+    return is_blocking if loop and loop.asyncio_loop is get_running_loop() else bool(client._asynchronous)
 
 
 def _is_inherited(client: Any) -> bool:

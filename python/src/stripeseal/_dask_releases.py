@@ -51,10 +51,12 @@ def wrap_dask_client() -> None:
         setattr(client_class, name, _wrap_stream_end(getattr(client_class, name)))
 
 
-def wait_for_ended_clients(is_cancelled: Callable[[], bool], timeout: float) -> None:
+def wait_for_ended_clients(is_cancelled: Callable[[], bool], timeout: float, skipped_client_ids: set[str]) -> None:
     """Return once no client whose stream has ended has an unconfirmed release. Raise RefusedError after `timeout`."""
     deadline = time.monotonic() + timeout
     for client_id, releases in _unconfirmed.copy().items():
+        if client_id in skipped_client_ids:
+            continue
         while _unconfirmed.get(client_id) is releases and (expires_at := releases.expires_at) is not None:
             if is_cancelled():
                 raise CancelledWriteError

@@ -5,14 +5,16 @@ The worker may be the last to know, as when it is paused or cut off, so each wri
 
 import asyncio
 import inspect
+import os
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from importlib import import_module
 from typing import Any
+from weakref import WeakSet
 
 from stripeseal._cancellation import Cancellation
-from stripeseal._dask_client import ClientGuard, list_clients
+from stripeseal._dask_client import ClientGuard
 from stripeseal._dask_loop import POLL_INTERVAL_SECONDS, get_running_loop, list_instances, run_in_loop
 from stripeseal._errors import StripesealError
 from stripeseal._versions import is_version_supported
@@ -20,6 +22,18 @@ from stripeseal._versions import is_version_supported
 # A task is "resumed" if it was cancelled, and another worker has computed it since.
 _CANCELLED_STATES = ("cancelled", "resumed")
 _CLOSED_STATUSES = ("closing", "closed", "failed")
+
+# A fork has no thread for the loop of its parent's worker.
+_inherited_workers: WeakSet[Any] = WeakSet()
+
+
+def _record_inherited_workers() -> None:
+    if hasattr(module := sys.modules.get("distributed"), "Worker"):
+        _inherited_workers.update(list_instances(vars(module)["Worker"]._instances))
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_record_inherited_workers)
 
 
 def is_distributed_imported() -> bool:
@@ -31,12 +45,12 @@ def guard_call(cancellation: Cancellation, *, is_blocking: bool) -> Iterator[Non
     """Give the `cancellation` of an outermost call its WriteGuard. `is_blocking` is False in a coroutine."""
     if not is_distributed_imported():
         yield
-    elif found := _find_current_task():
+    elif (found := _find_current_task()) and found[0] not in _inherited_workers:
         cancellation.guard = guard = _TaskGuard(cancellation, *found, is_blocking)
         with guard.watch_task():
             yield
     else:
-        cancellation.guard = ClientGuard(list_clients(is_blocking), lambda: cancellation.is_cancelled)
+        cancellation.guard = ClientGuard(is_blocking, lambda: cancellation.is_cancelled)
         yield
 
 
@@ -49,7 +63,7 @@ class _TaskGuard:
         self._is_loop_blocked = is_blocking and get_running_loop() is worker.loop.asyncio_loop
         self._is_withdrawn = False
         # A task can withdraw other tasks, as through distributed.worker_client.
-        self._client_guard = ClientGuard(list_clients(is_blocking), self._check_worker_state, is_wait_limited=False)
+        self._client_guard = ClientGuard(is_blocking, self._check_worker_state, is_wait_limited=False)
 
     @contextmanager
     def watch_task(self) -> Iterator[None]:
