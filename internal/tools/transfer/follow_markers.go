@@ -79,6 +79,16 @@ func (r *round) addStoredParts(ctx context.Context, slide string, ranges *rangeS
 	return err
 }
 
+// addProtectedImages requires r.mutex. The images of part stay incomplete until its delete succeeds, and no change of the
+// source follows that. So the retries of the protected directories compare them again.
+func (r *round) addProtectedImages(part string) {
+	for _, image := range listImagesOfPart(part) {
+		if r.ownsKey(image) && strings.HasPrefix(image, r.SourceLocation.Prefix) {
+			r.protectedDirectories[image] = true
+		}
+	}
+}
+
 // copyRelatedKeys leaves a marker pending until other partitions have copied their parts of its slide.
 func (r *round) copyRelatedKeys(ctx context.Context, slides []string) error {
 	ownParts := make([][]tile.SlideRange, len(slides))

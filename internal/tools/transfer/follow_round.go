@@ -99,6 +99,9 @@ func (r *round) addFailure(key string, err error) {
 	if isDelete {
 		key = replaceDirectory(key, r.Destination.Prefix, r.SourceLocation.Prefix)
 	}
+	if isDelete && isKeyProtected(err) && r.isCopyingMarkers {
+		r.addProtectedImages(key)
+	}
 	if !r.ownsKey(key) {
 		r.hasWaitingPart = r.hasWaitingPart || errors.Is(err, errWaiting)
 		return // Its own partition retries it.

@@ -56,8 +56,8 @@ var followTests = map[string]func(*sitePair){
 	"after-reset": testDeletesAfterAResetAreCounted, "markers-arrive": testWaitingMarkersArrive,
 	"parts-export": testExportCompletesNoOtherParts, "parts-import": testImportCompletesNoOtherParts,
 	"parts-follow": testFollowerCompletesNoOtherParts, "parts-delete": testMarkerDeletesThePartsOfOtherPartitions,
-	"parts-partitions": testPartitionsOfAnImportCompleteImagesThatHaveLostAPart,
-	"revoked-rebuilt":  testRebuiltSiteKeepsARevocation, "renames-busy": testRenamesInABusySlide, "renames-partitions": testRenamesAcrossPartitions,
+	"parts-delayed": testImageIsCompletedAfterTheDelayedDeleteOfAPart, "parts-partitions": testPartitionsOfAnImportCompleteImagesThatHaveLostAPart,
+	"revoked-rebuilt": testRebuiltSiteKeepsARevocation, "renames-busy": testRenamesInABusySlide, "renames-partitions": testRenamesAcrossPartitions,
 	"held-expired": testHeldTilesArriveDespiteALifecycleRule, "retained-expired": testRetainedTilesArriveDespiteALifecycleRule, "held-older": testOlderTileUnderACopiedHoldIsReplaced,
 }
 

@@ -125,3 +125,26 @@ func testPartitionsOfAnImportCompleteImagesThatHaveLostAPart(p *sitePair) {
 	}
 	p.requireComplete(slides...)
 }
+
+// A hold of the backup delays the delete of a part in the other partition, and of a descriptor.
+func testImageIsCompletedAfterTheDelayedDeleteOfAPart(p *sitePair) {
+	zarr, chunk := findSharedSlide("z%d.zarr/", "z%d.zarr/s0/0")
+	p.putImage("first", zarr, chunk)
+	p.putImage("first", "d/S_files/", "d/S.dzi")
+	p.startPartitions(2)
+	p.waitUntilCurrent()
+	holds := []client.LegalHold{{Prefix: chunk, IsPartial: true, Name: "own", Reason: "test"}, {Prefix: "d/S.dzi", IsPartial: true, Name: "own", Reason: "test"}}
+	requireNoError(p.t, p.backup.store.SetLegalHolds(p.t.Context(), p.bucket, holds...))
+	p.deleteTiles(chunk, "d/S.dzi")
+	p.putImage("second", zarr)
+	p.putImage("second", "d/S_files/")
+	for range 3 {
+		p.waitUntilCurrent()
+	}
+	p.requireComplete()
+	requireNoError(p.t, p.backup.store.ReleaseLegalHolds(p.t.Context(), p.bucket, holds...))
+	p.waitForBackup("the images are complete", func(backup status.Backup) bool {
+		events := p.listEvents()
+		return events[zarr] == client.EventCompleted && events["d/S_files/"] == client.EventCompleted && len(backup.ProtectedDirectories) == 0
+	})
+}

@@ -13,3 +13,6 @@
 A follower left the marker pending until another partition had deleted a part. A tester (a model) put a part at the backup only: no change named it, so `complete_until` stopped for good.
 And a partition of a plain import left an image incomplete if it ran before the one with the delete. With `--delete`, the marker's partition now deletes such parts itself.
 A follower does so as for a marker, only if the source still lacks the key after the delete's fence. Waiting for the owner's `complete_until` was rejected, since two pending markers would wait for each other.
+
+The same tester then delayed such a delete with a retention of the backup. The image stayed incomplete after it had succeeded, since nothing compared it again.
+Its directory is now among the protected ones of the marker's partition until then (`TestFollow/parts-delayed`).
