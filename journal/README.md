@@ -368,6 +368,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Another client missed the deletion of a bucket for 30 s (row 25)](bugs/cluster/stale-client-misses-bucket-deletion.md)
 - [`status` said `unavailable` while requests succeeded, and overstated the control group](bugs/cluster/status-misjudges-late-reports.md)
 - [`status` printed a rack's escape sequences](bugs/cluster/status-prints-escape-sequences.md)
+- [`status` said `degraded` for a shard without a quorum](bugs/cluster/status-probe-commits-nothing.md)
 - [Stopping drained nodes stopped the cluster](bugs/cluster/stopped-drained-nodes-stop-service.md)
 - [`status` overstates the survivable failures](bugs/cluster/survivable-failures-overstated.md)
 - [A closed-loop upload of tiny tiles was refused (row 40), and stalls under saturation](bugs/cluster/tiny-tile-uploads-refused.md)

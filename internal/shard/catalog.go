@@ -45,10 +45,8 @@ func (l *leader) changeCatalog(sender caller, request *catalogChange) (codec.Enc
 			return nil, err
 		}
 	}
-	var err error
-	if len(request.Keys) > 0 {
-		_, _, err = l.term.Sequencer.Submit(request.CatalogOperation, &sequencer.Submission{Keys: request.Keys})
-	}
+	// An empty change is committed too, because ProbeShards takes the answer as the proof of a quorum.
+	_, _, err := l.term.Sequencer.Submit(request.CatalogOperation, &sequencer.Submission{Keys: request.Keys})
 	// A delete logs its prefix before it reads, so it either reads these records or is found here.
 	return l.deletions.FindOverlap(request.Keys, request.since, l.term.Number), err
 }
