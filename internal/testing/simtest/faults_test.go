@@ -340,7 +340,7 @@ func (n *round) wipePart(target *simcluster.Machine, part string) {
 		state.hasLatentDamage, state.mayWipeSSD = false, false
 	case "SSD":
 		target.WipeSSD()
-		state.mayWipeSSD = false
+		state.mayWipeSSD, state.hasLostSSD = false, true
 	case "index":
 		target.Store, state.mayWipeSSD, state.hasLatentDamage = kv.NewMemory(), true, true
 	default:
@@ -395,6 +395,7 @@ func (n *round) corruptDisk(target *simcluster.Machine) {
 			disk.CorruptRandomByte(n.random)
 		}
 	}
+	state.corruptedDisks = append(state.corruptedDisks, disk)
 	state.hasLatentDamage, state.mayWipeSSD = true, state.mayWipeSSD || disk == target.SSD
 }
 

@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -38,6 +39,7 @@ func (n *round) healAll() {
 	n.restartMachines()
 	isHealthy := func(current *status.Status) bool {
 		n.eraseRefusedDisks(current)
+		n.eraseUnidentifiedDisks()
 		return !n.reopenFailedDisks() && (current.Health == status.HealthOK || n.isFull && current.IsFullyRedundant)
 	}
 	n.WaitForStatus("health ok", 2*time.Minute, isHealthy)
@@ -51,6 +53,9 @@ func (n *round) healAll() {
 	for _, machine := range n.Machines {
 		state := n.getState(machine)
 		state.hasLostData, state.hasLatentDamage = false, false
+		if machine.IsRunning() {
+			state.corruptedDisks, state.hasLostSSD = nil, false
+		}
 	}
 	n.logEvent("health is ok")
 	n.destroyDrainedMachines()
@@ -88,6 +93,25 @@ func (r *trial) eraseRefusedDisks(current *status.Status) {
 			r.logEvent("erase the refused disks of %s", machine.Address)
 			machine.Destroy()
 			machine.Start()
+		}
+	}
+}
+
+// eraseUnidentifiedDisks does what a node asks of its operator if it has lost both the label of a disk and its SSD, which has
+// already counted as a loss. With its SSD, or without an injected corruption, the node must identify the disk itself.
+func (r *trial) eraseUnidentifiedDisks() {
+	for _, machine := range r.Machines {
+		state := r.getState(machine)
+		if !state.hasLostSSD || !machine.IsRunning() || machine.Node == nil {
+			continue
+		}
+		for index, disk := range machine.Node.Chunks.GetStatus().Disks {
+			if strings.Contains(disk.Error, "its label is damaged") && slices.Contains(state.corruptedDisks, machine.CapacityDisks[index]) {
+				r.logEvent("erase the unidentified disk %d of %s", index+1, machine.Address)
+				machine.Kill()
+				machine.CapacityDisks[index] = device.NewMemoryDisk()
+				machine.Start()
+			}
 		}
 	}
 }

@@ -45,6 +45,9 @@ type machineState struct {
 	hasNewAddress bool
 	// unreadableLabelDisks are replaced at the end of the round.
 	unreadableLabelDisks []*device.MemoryDisk
+	// With hasLostSSD, nothing may show the owner of one of corruptedDisks. Both last until the machine runs with health ok.
+	corruptedDisks []*device.MemoryDisk
+	hasLostSSD     bool
 }
 
 // trial is one simulated cluster and the record of its clients. It implements simcluster.Observer.
@@ -171,7 +174,7 @@ func (r *trial) ObserveFailure(machine *simcluster.Machine, err error) {
 		r.coverage["detected a corrupt SSD"]++
 	}
 	if node.RequiresSetAside(err) {
-		state.mayWipeSSD = false
+		state.mayWipeSSD, state.hasLostSSD = false, true
 	}
 }
 
