@@ -467,6 +467,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The check of DeleteObjects through Node's fetch could get a 503](bugs/flaky-tests/fetch-delete-check.md)
 - [`TestFollow/rescan` saw a stale tile after its round](bugs/flaky-tests/follower-round-ends-early.md)
 - [The subtests of `TestFollow` saturated their control group](bugs/flaky-tests/followers-saturate-the-control-group.md)
+- [The trial's healing never erased a disk that had lost its label and its SSD](bugs/flaky-tests/healing-ignores-an-unidentified-disk.md)
 - [`TestImportBucket/reads` timed out on its own mock source](bugs/flaky-tests/import-failed-reads.md)
 - [An abandoned put of the fault harness replaced a later one](bugs/flaky-tests/inherited-socket-hides-a-close.md)
 - [A write with an old signature was refused although its key kept changing](bugs/flaky-tests/old-signature-of-a-contended-key.md)
@@ -556,6 +557,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Overload made leaders stage copies and hold elections](bugs/overload/copies-and-elections.md)
 - [A slow cluster multiplied its own reads](bugs/overload/decodes-multiply-overload.md)
 - [Outboxes filled the SSDs, and flat keys filled the feed](bugs/overload/feed-queues-have-no-bound.md)
+- [One late chunk read stalled later gets for up to 30 s](bugs/overload/late-chunk-read-stalls-later-gets.md)
 - [A gateway's limit outlived the overload](bugs/overload/limit-outlives-overload.md)
 - [Excess reads filled the run queue, and live nodes appeared to have failed](bugs/overload/reads-fill-the-run-queue.md)
 - [Refusals can outlast a pause near saturation (open)](bugs/overload/retry-storm-near-saturation.md)

@@ -53,6 +53,8 @@ type extent struct {
 	isFinished   bool
 	// isDecoding means that an attempt reads other chunks, or waits to.
 	isDecoding atomic.Bool
+	// isRepeated means that a stalled attempt has started another, which counts as a promotion to flow.
+	isRepeated atomic.Bool
 
 	// done publishes the fields after it.
 	done      sched.Event

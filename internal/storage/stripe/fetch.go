@@ -283,6 +283,7 @@ func (f *fetch) readSources() *relayRoute {
 			if route := f.findRoute(0); route != nil {
 				return route
 			}
+			f.repeatIfStalled()
 			f.signal.Wait(context.Background(), probeHedgeDelay)
 			continue
 		}

@@ -22,6 +22,8 @@ const (
 	transferTimePerByte = 20 * time.Nanosecond
 	// One in diskSampleDivisor reads of a node with a slow disk is sent to it. No fetch waits for those.
 	diskSampleDivisor = 16
+	// stalledFetchTime exceeds the wait in a full disk queue, and leaves a repetition time within a client's timeout.
+	stalledFetchTime = 2 * time.Second
 )
 
 func (f *fetch) getHedgeDelay() time.Duration {
@@ -114,6 +116,19 @@ func (f *fetch) tryHedge() bool {
 		f.releaseMemory()
 	}
 	return f.heldWeight > 0
+}
+
+// repeatIfStalled is for a fetch that has asked for every chunk. It starts a second attempt, once for each extent and within
+// the credit for hedges. Later reads of the extent would otherwise wait for the timeout of one late chunk read.
+func (f *fetch) repeatIfStalled() {
+	s, e := f.store, f.extent
+	if e == nil || s.Scheduler.Now()-f.startedAt < stalledFetchTime || f.isObsolete() || e.isRepeated.Load() || !f.takeCredit(f.layout.DataCount) {
+		return
+	}
+	if request := f.fetchRequest; e.addRepetition() {
+		request.route = nil
+		s.Scheduler.Go(func() { s.readExtent(e, request) })
+	}
 }
 
 // isDiskSample selects the reads that still go to a slow disk, so that its node can tell when it has recovered.

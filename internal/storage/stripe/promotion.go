@@ -107,6 +107,17 @@ func (e *extent) addAttempt(promoted flow) bool {
 	return true
 }
 
+// addRepetition reports whether the caller must read e again, which at most one does.
+func (e *extent) addRepetition() bool {
+	e.attemptMutex.Lock()
+	defer e.attemptMutex.Unlock()
+	if e.isFinished || e.isRepeated.Swap(true) {
+		return false
+	}
+	e.promotions = append(e.promotions, e.flow)
+	return true
+}
+
 // endAttempt reports whether this attempt decides the result of e: the first success, or the last failure.
 func (e *extent) endAttempt(isSuccess bool) bool {
 	e.attemptMutex.Lock()
