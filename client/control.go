@@ -41,11 +41,15 @@ type controlCaller struct {
 // call retries until the timeout. Its error is that of ctx or a *protocol.Error. isAmbiguous
 // reports whether a failed attempt may have had an effect.
 func (c *controlCaller) call(ctx context.Context, method rpc.Method, input any, needsGroup bool) (response protocol.MapResponse, isAmbiguous bool, err error) {
-	deadline, denialCount := c.scheduler.Now()+c.timeout, 0
-	for {
+	deadline, denialCount, attemptTimeout := c.scheduler.Now()+c.timeout, 0, c.timeout
+	// A node that is cut off just after its probe would hold the first attempt for seconds. Only a read may be abandoned.
+	if method == rpc.MethodGetMap && needsGroup {
+		attemptTimeout = min(attemptTimeout, rpc.SilenceTimeout)
+	}
+	for ; ; attemptTimeout = c.timeout {
 		var address *string
 		if address, err = c.findServingNode(ctx, needsGroup); address != nil {
-			response, err = rpc.CallJSON[protocol.MapResponse](ctx, c.transport, *address, method, c.timeout, input)
+			response, err = rpc.CallJSON[protocol.MapResponse](ctx, c.transport, *address, method, attemptTimeout, input)
 			switch {
 			case err != nil:
 				isAmbiguous = isAmbiguous || protocol.ClassifyCallError(err) == protocol.StatusInterrupted

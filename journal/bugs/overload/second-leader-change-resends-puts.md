@@ -13,3 +13,8 @@
 The new schedule made one `DeleteBucket` of `TestTwoUnreachableNodesAreInvisible` take 1.48 s against 1.3 s, as had happened once before.
 Its steps need different shards in turn, and each search first asked the two cut-off replicas, which waited for a leader that they could not hear of.
 A replica that reaches no quorum now answers at once (`TestReplicaInAMinorityHoldsNoLeaderQuery`).
+
+## A node that was cut off just after its probe
+
+A later schedule of that test gave a `DeleteBucket` of 2.09 s, with no slow call to any shard. A client probes a node before it reads the current map through it, and a node that loses the control group between the two holds that read for 2 s.
+The first attempt of such a read now ends after 700 ms, and the client probes again. If the control group itself takes longer, that costs one more read.
