@@ -20,6 +20,7 @@ from test_dask_distributed import resumed, started, wait_until, write_after_resu
 from test_zarr_failed_calls import create_array
 
 from stripeseal import Client, UnavailableError
+from stripeseal._dask_releases import _unconfirmed
 
 
 class SchedulerProxy(socketserver.ThreadingTCPServer):
@@ -175,3 +176,19 @@ def test_write_does_not_wait_for_a_scheduler_that_is_gone(
         proxy.server_close()
     short_timeout_client._transport.retry_timeout = 10
     short_timeout_client.put("key", b"second")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
+def test_task_of_closed_client_undoes_no_write_while_a_proxy_holds_its_connection(
+    client: Client, short_timeout_client: Client, proxy: SchedulerProxy
+) -> None:
+    array, dask_client = create_array(client), DaskClient(proxy.address)
+    future = submit_write(dask_client, array)
+    proxy.is_link_up.clear()
+    dask_client.close()
+    del future
+    # This skips the 60 s. A short `timeouts.tcp` would also close the worker.
+    _unconfirmed[dask_client.id].expires_at = 0
+    short_timeout_client._transport.retry_timeout = 10
+    short_timeout_client.put("key", b"second")  # This ends the wait for the scheduler.
+    check_later_write(proxy, array)

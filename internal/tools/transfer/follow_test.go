@@ -59,6 +59,7 @@ var followTests = map[string]func(*sitePair){
 	"parts-delayed": testImageIsCompletedAfterTheDelayedDeleteOfAPart, "parts-partitions": testPartitionsOfAnImportCompleteImagesThatHaveLostAPart,
 	"revoked-rebuilt": testRebuiltSiteKeepsARevocation, "renames-busy": testRenamesInABusySlide, "renames-partitions": testRenamesAcrossPartitions,
 	"held-expired": testHeldTilesArriveDespiteALifecycleRule, "retained-expired": testRetainedTilesArriveDespiteALifecycleRule, "held-older": testOlderTileUnderACopiedHoldIsReplaced,
+	"known-metadata": testKnownBugMetadataRestoredDuringASuspension,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {

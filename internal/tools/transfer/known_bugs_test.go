@@ -87,3 +87,31 @@ func testKnownBugEndlessRenames(p *sitePair) {
 		}
 	})
 }
+
+// As a restore does, the second put changes only the metadata, and gives the tile an earlier time.
+func testKnownBugMetadataRestoredDuringASuspension(p *sitePair) {
+	ctx := p.t.Context()
+	requireNoError(p.t, p.backup.store.CreateBucket(ctx, p.bucket), p.backup.store.SetBucketSettings(ctx, p.bucket, client.BucketSettings{Retention: new(time.Second)}))
+	putVersion := func(patient string, modifiedAt time.Time) {
+		version := client.Tile{Key: "a/1", Data: []byte("first"), Attributes: client.Attributes{Metadata: map[string]string{"patient": patient}}, ModifiedAt: modifiedAt}
+		_, err := p.main.store.Put(ctx, p.bucket, version)
+		requireNoError(p.t, err)
+	}
+	putVersion("wrong", time.Time{})
+	p.copyOnce(nil)
+	p.deleteTiles("a/1")
+	running := p.startFollower(nil)
+	p.requireSuspension("the source was empty")
+	putVersion("right", time.Now().Add(-studyAge))
+	p.waitUntilCurrent()
+	requireNoError(p.t, running.stop())
+	p.resetBackup()
+	p.copyOnce(nil)
+	_, info, err := p.backup.store.Get(ctx, p.bucket, "a/1")
+	requireNoError(p.t, err)
+	knownbug.ExpectFailure(p.t, `the backup has the patient "wrong"`, func(t *testing.T) {
+		if patient := info.Attributes.Metadata["patient"]; patient != "right" {
+			t.Errorf("the backup has the patient %q after a reset, expected that of the source", patient)
+		}
+	})
+}
