@@ -45,7 +45,7 @@ def main(bucket: str, cursor_file: str) -> None:
     last_analyzed_slide = None
     for change in client.follow_changes(cursor_file=cursor_file):
         # An image is not read while its labels are incomplete, and their completion is no event of the image.
-        labels = re.match(r"(.*?\.zarr/)(.*/)?labels/", change.slide)
+        labels = re.match(r"(.*\.zarr/)(.*/)?labels/", change.slide)
         if labels and change.event != "changed" and labels[1] != last_analyzed_slide:
             slide = labels[1]
         elif change.event == "completed" and change.slide.endswith(("_files/", ".zarr/")):
@@ -58,7 +58,7 @@ def main(bucket: str, cursor_file: str) -> None:
             last_analyzed_slide = slide
         except IncompleteSlideError as error:
             print(f"{error}; its next completion is a new event", file=sys.stderr)
-        except (LookupError, TypeError, ValueError) as error:  # A restart would fail at the same slide.
+        except (LookupError, RuntimeError, TypeError, ValueError) as error:  # A restart would fail at the same slide.
             print(f"{slide} is no readable image: {error!r}", file=sys.stderr)
 
 

@@ -76,12 +76,16 @@ def build_environment(cluster: Cluster, endpoints: str) -> dict[str, str]:
     }
 
 
-def test_job_reads_an_image_once_its_labels_are_complete(plain_cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("slide", ["a.zarr", "outer.zarr/a.zarr"])
+def test_job_reads_an_image_once_its_labels_are_complete(plain_cluster: Cluster, tmp_path: Path, slide: str) -> None:
     client, pixels = plain_cluster.create_bucket(), np.ones((2, 2), np.uint8)
-    image = zarr.create_group(StripesealStore(client, "a.zarr"))
+    zarr.create_group(StripesealStore(client, "corrupt.zarr")).create_array("0", data=pixels)
+    client.put("corrupt.zarr/0/c/0/0", b"no Zstandard frame")
+    client.complete_slide("corrupt.zarr")
+    image = zarr.create_group(StripesealStore(client, slide))
     image.create_array("0", data=pixels)
-    client.complete_slide("a.zarr")
-    zarr.create_group(StripesealStore(client, "a.zarr/labels")).create_array("cells", data=pixels)
+    client.complete_slide(slide)
+    zarr.create_group(StripesealStore(client, f"{slide}/labels")).create_array("cells", data=pixels)
     command = [sys.executable, str(EXAMPLE), client.bucket, str(tmp_path / "cursor")]
     environment, output_file = build_environment(plain_cluster, client.endpoints[0]), tmp_path / "output"
     with (
@@ -90,8 +94,9 @@ def test_job_reads_an_image_once_its_labels_are_complete(plain_cluster: Cluster,
     ):
         try:
             wait_until(lambda: "its next completion" in output_file.read_text(), job)
-            client.complete_slide("a.zarr/labels")
-            wait_until(lambda: f"a.zarr/ {hashlib.sha256(pixels.data).hexdigest()}" in output_file.read_text(), job)
+            client.complete_slide(f"{slide}/labels")
+            wait_until(lambda: f"{slide}/ {hashlib.sha256(pixels.data).hexdigest()}" in output_file.read_text(), job)
+            wait_until(lambda: "corrupt.zarr/ is no readable image" in output_file.read_text(), job)
         finally:
             job.kill()
 
