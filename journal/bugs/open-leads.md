@@ -281,25 +281,32 @@ Nobody attacked what came later: checkpoints without the catalog (a stored form 
 - All heartbeats reach one node, and each `status` commits all counters.
 - Not tried: growth past 48 nodes with faults while the control group moves, and wrong clocks with paced rounds.
 
-## After the third check of level 4
+## Open at the end of level 4
 
-Seven testers (models) ran the product or attacked its fixes. The tables `rows-*.md` have the state of each known bug of 35b706de.
-Nobody attacked the fixes of the last finds: the failback's revocations, the attempts of equal calls, the diverged follower that keeps its state, wider holds, the cold start's epoch, and the feed's backlog.
+The [README](../../README.md#known-issues) lists the open bugs, and the tables `rows-*.md` have the state of each known bug of 35b706de. These leads are in neither. All testers and reviewers were models.
 
-**Seen, and not repeated:**
+**Seen, and not traced:**
 
-- A restore reported 93 retained tiles of 35b706de as `unknown` after a salvage. It was [repeated and fixed](restore/retained-tiles-fail-their-trailers.md) later.
+- On 50 machines, [one run](../measurements/fleet-level-4.md) had a stall of 31 s. A stall of 1 s at five times the peak share was not run again.
 - After the loss of all SSDs of a shard, 24 unchanged tiles were lost. They were probably still staged, which could not be verified: four reruns of that script on processes, with 0 to 1,400 bytes of metadata, lost none of 6,000 unchanged tiles.
   The script also counts a tile whose put got 503, as 1,163 and 4,736 puts of other tiles did in two reruns. With the loss just after the puts, it lost 1,155 tiles, of which 112 were on no capacity disk yet.
-- A tile under two holds was still restorable after a restart of all nodes, where it was not without one. That is no bug: a cold start sets the verified time back, which only delays an expiry.
-  In the simulation, a restart 104 s after the last save kept the versions of a released hold for 135 s, not 31 s.
 
-**Seen, and not fixed:**
+**From reading, and without a test:**
 
-- `TestRandomRecoveries` required a tile although it had made the checkpoints fail; [its model was wrong](recovery/model-requires-a-failed-checkpoint.md).
-- On 50 machines, [one run of three](../measurements/fleet-level-4.md) had a stall of 31 s.
+- A cold start can [reuse an epoch](access/cold-start-reuses-an-epoch.md) if three nodes were down from the cluster's first second on.
+- After a recovery of the backup, [a lost batch of the audit copy](backup/recovery-stops-the-audit-copy.md) is not copied again if it is over a day older than the cursor.
+- An abandoned archive is checked before its tiles for [only 16 slides](completion/abandoned-archive-hides-a-change.md).
+- On full file systems, [markers and restores can take the reserve](space/records-take-the-reserve.md).
+- A clock that is ahead at the backup [keeps keys revoked](backup/revocation-after-failback-is-permanent.md) after a failback.
+- Without an undelete period, [a second completion](large-objects/second-completion.md) after a restart can store a deleted object again.
+- A first upload is [still sent twice](transfer/first-upload-is-sent-twice.md) after a delete of its prefix, or a failover of the catalog.
 
-**From reading:**
+Many other entries have a line "Not covered". Those of earlier sessions were not checked again.
 
+**Changed tests that no second model has read:**
 
-**Not run:** wrong clocks on processes, Lightning by a tester, the CRT client, `haproxy.cfg` with lost responses, the rotation of secrets, and restores over an audit log of gigabytes.
+- The model of [`TestRandomRecoveries`](recovery/model-requires-a-failed-checkpoint.md), the [healing step](flaky-tests/healing-ignores-an-unidentified-disk.md) of the random simulation, and [a test of a full cluster](flaky-tests/weakened-tests-space.md).
+
+**Not attacked:** the fixes of the last finds, which are 6b83e382, 8479535a, 0ff752ea, aa91aaf2, a4c48b43, 974a013b, 3f677b71 and 766b5caf.
+
+**Not run:** wrong clocks on processes, Lightning by a tester, the rotation of secrets, restores over an audit log of gigabytes, and an index of 94 GB.

@@ -31,8 +31,11 @@ The ten cases that these rows name pass at 132b9d1c. "Test only" means that the 
 | A task withdraws a dask task. | Fixed; its case passes | [Fix](python/task-withdraws-dask-task.md) |
 | K25: a program's own threads and held futures | Open; impossible | [Proof](python/task-withdraws-dask-task.md#no-fix-exists-for-a-programs-own-threads-and-held-futures) |
 | O16: Lightning skips a hook's `set_epoch`. | Fixed for `on_train_epoch_start`; the attempt for `on_train_epoch_end` failed | [Fix](python/lightning-skips-epoch-hooks.md) |
-| K20: a snapshot of a whole machine | Open; impossible. A file system without birth times is not tried. | [Proof](devices/old-ssd-undetected.md#no-fix-exists-for-a-copy-of-the-whole-machine) |
+| K20: a snapshot of a whole machine | Open; impossible. A copy on a file system without birth times is noticed from level 4. | [Proof](devices/old-ssd-undetected.md#no-fix-exists-for-a-copy-of-the-whole-machine) |
 | A gateway delays listings of healthy shards. | Fixed; test only | [Fix](gateway/listings-wait-for-unavailable-shard.md) |
 | A scoped restore's `Next` names a foreign key. | Fixed; test only | [Fix](access/restore-names-foreign-key.md) |
 | Long names, a long marker, and `bench` without file descriptors | Fixed | [Fix](transfer/long-names-exceed-request-limits.md) |
-| A gateway's timeout does not cancel the leader's chunk reads. | Not tried | From reading: a disk refuses a read that would wait over 1 to 2 s, and a gateway waits 5 s, so few queued reads are left at a timeout. |
+| A gateway's timeout does not cancel the leader's chunk reads. | Fixed for reads that have not started | [Fix](overload/reads-fill-the-run-queue.md#not-changed) |
+| A credential destroys locked tiles by removing nodes. | Fixed, except through a node of version 3 | [Fix](access/forced-removal-destroys-locked-tiles.md) |
+| The tasks of a closed dask client replace a later write. | Fixed. Open after a late import of dask, for which nothing was tried, and behind a proxy that holds the connection. | [Fix](python/task-of-ended-dask-client-overwrites.md) |
+| A write waits for a blocked loop of dask. | Fixed. `Client.run` in a cluster of the same process is open, and not tried. | [Fix](python/write-waits-for-a-stopped-loop.md) |

@@ -14,6 +14,9 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | O4: a renamed tile has neither name | Fixed for any number of renames within four intervals. Endless ones cannot be told from temporary files, by proof. A name between the bounds of over 16 deletes is not noticed. | [renamed-tile-missing-under-both-names](backup/renamed-tile-missing-under-both-names.md) | None; `TestFollow/rename-fails` and `/renames` |
 | Held tiles that a rule has expired never arrive | Fixed | [held-tiles-expire-before-their-hold](backup/held-tiles-expire-before-their-hold.md) | The tester's script passes |
 | A copied hold denies copies after a recovery | Fixed | [copied-hold-denies-its-own-tiles](backup/copied-hold-denies-its-own-tiles.md) | None; `TestFollow/held-older` |
+| A failback deletes, replaces or rewrites tiles | Fixed | [failback-takes-backup-state-for-changes](backup/failback-takes-backup-state-for-changes.md) | The tester's scripts pass |
+| Restored metadata does not reach a backup with a retention | Fixed. **Open** during a suspension, for which nothing was built. | [restored-attributes-are-not-copied](backup/restored-attributes-are-not-copied.md) | The tester's script passes; `TestFollow/known-metadata` is expected to fail |
+| A longer grace time is not copied | Fixed without a lock | [grace-time-is-copied-once](backup/grace-time-is-copied-once.md) | The tester's script passes |
 | A copied retention or a quota stops the backup | Fixed | [retention-precedes-earlier-changes](backup/retention-precedes-earlier-changes.md), [quota-stops-backup](backup/quota-stops-backup.md) | Passes |
 | Zarr's grace time stops the backup | Fixed without a lock. With one, or without `admin`, proved impossible. | [late-zarr-metadata-stops-backup](backup/late-zarr-metadata-stops-backup.md) | Passes |
 | An import fails on a multipart object under a retention | Fixed | [import-fails-on-multipart-under-retention](transfer/import-fails-on-multipart-under-retention.md) | Passes |

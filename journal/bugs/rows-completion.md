@@ -11,7 +11,7 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | `--watch` completes before the marker, or a partial copy | Fixed. A part that is a valid slide by itself is proved impossible to tell. | [watch-completes-during-copy](completion/watch-completes-during-copy.md), [partial-copy-is-a-valid-slide](completion/partial-copy-is-a-valid-slide.md) | Passes |
 | O6, O17: numbered siblings, and what a slide is | Fixed | [numbered-siblings-completed-together](completion/numbered-siblings-completed-together.md) | Passes |
 | O7, O12: copies get wrong states | Fixed | [copies-get-wrong-slide-states](transfer/copies-get-wrong-slide-states.md) | Passes |
-| O9: a restore completes wrong slides | Fixed | [completion-inferred-from-times](restore/completion-inferred-from-times.md) | Passes |
+| O9: a restore completes wrong slides | Fixed. **Open** for a time before level 4 or the last 16 completions, for which nothing was built. | [completion-inferred-from-times](restore/completion-inferred-from-times.md) | Passes |
 | O15: `upgrade finalize` completes slides after deletes | Fixed | [finalization-completed-slides-after-deletes](completion/finalization-completed-slides-after-deletes.md) | Passes |
 | A restarted job misses a delete, and `changes` hides purges | Fixed | [feed-readers-missed-deletes](completion/feed-readers-missed-deletes.md) | Passes |
 | `--cursor-file` is saved before a piped job has processed anything | Fixed for a job that reads line by line. A pipe does not show what a reader has done with lines that it has read ahead. | [feed-readers-missed-deletes](completion/feed-readers-missed-deletes.md) | None |
@@ -19,6 +19,8 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | Python's `require_complete` | Fixed, except for a descriptor that is replaced within 250 ms of its marker | [python-require-complete](completion/python-require-complete.md) | Passes |
 | A changed descriptor or a deleted level leaves the image complete | Fixed, except within 250 ms of the marker. An order without clocks was built for descriptors, and broke ordinary batches. | [image-stays-complete-after-a-part-changes](completion/image-stays-complete-after-a-part-changes.md) | None; `image_parts_test.go` |
 | The expiry of indexed descriptors ends no completion | Fixed | [expired-descriptor-ends-no-completion](completion/expired-descriptor-ends-no-completion.md) | None; `image_parts_test.go` |
+| A store without `.zarr` stays complete after a change of a named level | Fixed for Python. **Open** for the feed, with an argument and no attempt. | [store-without-suffix-stays-complete](completion/store-without-suffix-stays-complete.md) | Expected failure in `test_changes.py` |
+| `changes --from-now` saves no cursor | Fixed | [from-now-saves-no-cursor](completion/from-now-saves-no-cursor.md) | None; its test |
 | Copies compare no descriptor or named level | Fixed | [copies-ignore-image-parts](transfer/copies-ignore-image-parts.md) | The tester's scripts pass |
 | `--watch` ignores slides, or is starved | Fixed | [watch-is-starved](completion/watch-is-starved.md) | Passes |
 | `--watch` uploads a purged slide again | Fixed | [watch-uploads-erased-slide](completion/watch-uploads-erased-slide.md), [watch-forgets-erased-slide](completion/watch-forgets-erased-slide.md) | The tester's script passes |

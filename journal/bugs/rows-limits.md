@@ -9,7 +9,7 @@ The rows are those of the list of known bugs at 35b706de. "Earlier" means that t
 | O22: more failures than version 2.1 near saturation | Fixed earlier | [Fix](cluster/saturation-fails-more-than-version-2.md) |
 | F2: overload makes work | Fixed. The budget had made several slow nodes worse, which is fixed too. | [Decodes](overload/decodes-multiply-overload.md), [copies](overload/copies-and-elections.md), [leaderships](cluster/leaderships-pile-up.md), [slow nodes](overload/several-slow-nodes-and-returning-leaders.md), [their reads](overload/two-slow-nodes-are-read.md) |
 | K29: stalls under saturation, and before a very slow link is demoted | Open. Three causes are fixed, but both tests of `overload_known_bugs_test.go` still fail. Nothing was tried for the slow link. | [Run queue](overload/reads-fill-the-run-queue.md), [leader changes and searches](overload/second-leader-change-resends-puts.md), [earlier attempts](../decisions/slow-nodes.md) |
-| L9: two thirds of the capacity at twice the read load | The cause is fixed. The target of 95% is not shown. | [Fix and runs](overload/reads-fill-the-run-queue.md) |
+| L9: two thirds of the capacity at twice the read load | The cause is fixed. Three quiet runs served 85, 95 and 103%, against a target of 95%. | [Fix](overload/reads-fill-the-run-queue.md), [runs](../measurements/cost-of-level-4.md#at-e275643c) |
 | `TestStallsDoNotMultiplyAttempts` with other seeds | Fixed: 80 seeds of the failing case pass | [Fix](overload/second-leader-change-resends-puts.md) |
 | O23: refusals after a pause | A limit that outlived the overload is fixed. With saturated processors it stays open, and a model shows it. | [Fix](overload/limit-outlives-overload.md), [model and attempt](overload/retry-storm-near-saturation.md) |
 | F3: the control leader also leads the feed | Fixed earlier | [Fix](cluster/control-and-feed-share-a-leader.md) |
@@ -29,6 +29,8 @@ The rows are those of the list of known bugs at 35b706de. "Earlier" means that t
 | Never run: S5 and S3 | S5 is timed with 3.5 GB. S3's index of 94 GB has not run: the disk has 80 GB free. | [Run](../measurements/limits-level-4.md) |
 | X36 and X41: full journals | Fixed, with a proof for the rest | [Fix](cluster/blocked-entry-with-voters-down.md) |
 | Uploads stall for a hung disk | Fixed | [Fix](devices/upload-waits-for-hung-disk.md) |
+| Broken links between live nodes stop seals | Fixed. **Open**, and not tried: only replicas relay a request. | [Fix](cluster/cut-links-stop-seals.md) |
+| A late chunk read stalls later gets | Fixed | [Fix](overload/late-chunk-read-stalls-later-gets.md) |
 | A split's handoff without a control quorum | Open. The attempt deleted a held tile. | [Attempt](cluster/split-without-control-group.md) |
 | A stopped node loses its ID | Open. The second attempt slowed every replacement. | [Attempts](cluster/blank-machine-displaces-node.md) |
 

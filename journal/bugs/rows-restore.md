@@ -23,7 +23,7 @@
 | A purged key returns to the journals | Fixed | [Journals](purge/purged-key-returns-to-journals.md) | Case |
 | K17: any credential reads a boundary's name | Fixed | [Masks](access/map-shows-foreign-names.md) | Case |
 | K17: a purged name stays in a boundary | **Open.** Three attempts have failed. | [Attempts](../decisions/names-in-boundaries.md) | Expected failure |
-| O20: the name stays in the backup's audit copy | Fixed with `--copy purges`. A purge also erases the followers' names in the control group. | [Audit copy](backup/audit-copy-keeps-purged-name.md), [control group](purge/control-group-keeps-incomplete-slides.md) | |
+| O20: the name stays in the backup's audit copy | Fixed with `--copy purges`. A purge also erases the followers' names in the control group. The name in a stopped follower's cursor is **open**, and not tried. | [Audit copy](backup/audit-copy-keeps-purged-name.md), [control group](purge/control-group-keeps-incomplete-slides.md) | |
 | `upload --watch` uploads an erased slide again | Fixed | [First fix](completion/watch-uploads-erased-slide.md), [last](completion/watch-forgets-erased-slide.md) | |
 | A purge exits with 0 without erasing; its receipt omits things | Fixed | [Exit code](purge/purge-succeeds-without-erasing.md), [receipt](purge/purge-hides-what-it-left.md) | Two cases |
 

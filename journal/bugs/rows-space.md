@@ -12,7 +12,7 @@ The rows are those of section 6 of the known bugs at 35b706de, and each exceptio
 | One large file in each slide: 2.14x (a lead) | Not reproduced | Seven processes wrote 1.67x to 1.71x with files of 1.2, 5 and 9 MB. `TestSlidesWithALargeFileStayWithinTheAmplificationLimit` |
 | K30: up to 6x from 85% full | 3.8x became 2.4x in a steady load. Proof for the rest, and a failed attempt. | [Entry](space/pressure-compacts-too-much.md) |
 | Versions keep a full cluster full | Fixed | [Entry](space/versions-take-the-reserve.md) |
-| Markers, new uploads and restores fill a full cluster | Fixed | [Entry](space/records-take-the-reserve.md) |
+| Markers, new uploads and restores fill a full cluster | Fixed. As its cost, a full cluster refuses to restore most tiles with large metadata; no other design was built. | [Entry](space/records-take-the-reserve.md) |
 | Five nodes: a failed disk gives "cluster is full" | Fixed | [Entry](space/failed-disk-reported-as-full.md) |
 | K30: puts refused at 82% | Failed attempt. It is a transient of 6 s after a split. | [Entry](space/split-counts-the-quota-twice.md) |
 | K31: a split waits for half full journals | Failed attempt, and a proof | [Entry](space/split-pending-on-full-journals.md) |

@@ -7,7 +7,7 @@ A fixer, a model, ran each case on c9ba4a74 as separate processes. Paths are und
 | Forked pyarrow workers repeat an ID | [Fixed](write-ordering/forked-invocation-ids.md) | `forked_sdk_write_has_no_effect` passes. |
 | The AWS CLI's retry undoes a later write | [Fixed](write-ordering/retry-without-an-id.md). Later finds are there too, except for a [superseded write](write-ordering/repetition-supersedes-later-write.md) and a [resent RPC](write-ordering/resent-rpc-counts-as-an-attempt.md) | `cli_retry_applies_twice` passes, and the testers' scripts do with their fixes. |
 | An equal call uses up the refusals of a retry | [Fixed](write-ordering/equal-call-uses-up-refusals.md) for direct callers and the shipped HAProxy files, with a proof for the rest. Repeated calls no longer fail after a gateway's crash. | `TestRetriesOfEqualCallsUndoNoLaterWrite`, `check_retries.py` |
-| The retry of boto3's CRT client | [Fixed](write-ordering/crt-retry-counts-as-a-new-call.md) | `checkCRTRetry` |
+| The retry of boto3's CRT client | [Fixed](write-ordering/crt-retry-counts-as-a-new-call.md) for 20 minutes. A longer time refused new calls. | `checkCRTRetry` |
 | A one-sided reset behind HAProxy | [Fixed](write-ordering/load-balancer-holds-a-response.md) | `checkHeldResponse` |
 | K20: an old copy on a file system without birth times | [Fixed](devices/old-ssd-undetected.md#copies-by-file) | `TestOldFileCopyWithTheSameInodesWaitsForAPeerThatHeardFromIt` |
 | A first upload is sent twice | [Fixed](transfer/first-upload-is-sent-twice.md) | `TestFirstUploadOfATermIsSentOnce` |

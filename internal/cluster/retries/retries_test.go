@@ -249,3 +249,14 @@ func TestKnownBugCommandWithManyConnectionsFailsJustAfterAnInterruptedOne(t *tes
 		}
 	})
 }
+
+// No FIN or reset bounds the retries of the first call.
+func TestKnownBugCommandWithManyConnectionsFailsAfterASilentLoss(t *testing.T) {
+	knownbug.ExpectFailure(t, "all attempts are refused", func(t *testing.T) {
+		applied := newApplied(0)
+		applied.Age, applied.ReplacedAge = 15*time.Minute, 14*time.Minute
+		if countRefusals(newDetector(lostState), commandDigest, 0, applied) >= commandDigest.MaxAttemptCount {
+			t.Error("all attempts are refused")
+		}
+	})
+}

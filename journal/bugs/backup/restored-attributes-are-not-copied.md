@@ -5,4 +5,4 @@
 - **Fix:** in the ranges that the feed names, the follower reads the attributes of such a tile, unless it remembers having made this very copy. That memory is 32 MiB, and only for a destination with a retention. A forgotten copy is read once more.
 - **A second bug:** the Go client reported the requested time of a backdated put, although the retention had replaced it. The test's count of reads showed it.
 - **Rejected:** reading the attributes in comparisons and plain imports too, which reads the whole bucket. So a reset does not correct metadata that an earlier release has missed, or that was restored during a suspension.
-- **Test:** `TestFailback/attributes`.
+- **Tests:** `TestFailback/attributes`. `TestFollow/known-metadata` shows the suspension, and is expected to fail.

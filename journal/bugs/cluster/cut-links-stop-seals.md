@@ -8,7 +8,7 @@
 - **Test.** `TestSealsContinueAcrossCutLinks`. The tester's script puts 768 MB without an error, with racks and with five nodes.
 - **Cost.** A seal that needs a dead node, which is still up in the map, fails after two probes instead of one. A relay of version 3 refuses writes.
 - **Not covered.** Direct seals are staged instead. Repairs, frees and surveys wait for the link, so the health is `degraded` meanwhile.
-  The tester also saw a gateway refuse a shard of which it reached only two replicas, both cut from the leader: only replicas relay requests. That was not changed.
+  The tester also saw a gateway refuse a shard of which it reached only two replicas, both cut from the leader: only replicas relay requests. That was not changed (`TestKnownBugOnlyReplicasRelayRequests`).
 
 ## Links that lose only large packets
 

@@ -9,5 +9,5 @@
 - **Rejected (not built):** hashes in place of the names, since a failover must print them. Removing every slide under the prefix, which would hide live incomplete slides.
 - **Cost:** each purge of a backup erases one more group, and lists each such slide once.
 - **Not covered:** a running follower stores a name again for as long as the source has that slide.
-- **Not covered (read, not tried):** the cursor of an unfinished listing has the name of the next directory. A follower that is stopped in one keeps that name until it continues.
+- **Open, and no fix was tried:** the cursor of an unfinished listing has the name of the next directory. A follower that is stopped in one keeps that name until it continues (`TestKnownBugCursorOfAStoppedFollowerKeepsAPurgedName`).
 - **Test:** `TestPurgeErasesTheNamesThatAFollowerHasStored`.

@@ -13,3 +13,4 @@
 - **Tests.** `python/tests/test_dask_ended_client.py`. The tester's script passes in both cases.
 - **Not covered.** A proxy that keeps the old connection open while the scheduler is unreachable for over 60 s: waiting without a limit would refuse every write for good after a scheduler's host has died.
   A program that imports dask after its last `Client` was created, pickled or used for a write, because nothing is wrapped by then.
+  Both are expected failures: `test_task_of_closed_client_undoes_no_write_while_a_proxy_holds_its_connection`, and `test_failed_computation_undoes_no_write_in_any_import_order` with dask's threads.

@@ -12,6 +12,6 @@ A marker that is restored without the rest of its slide completes it only if no 
 **Rejected.** A flag in the versions: the put of a new key leaves none, and the apply learns a slide's state only after the write's effects.
 
 **Cost.** About 10 bytes in the record of each such slide, and 4 for each later period, up to 32. One call for each further shard of a restored slide.
-Times from before level 4, or before those periods, still use the inference.
+Times from before level 4, or before those periods, still use the inference (`TestKnownBugRestoreToATimeBeforeLevel4CompletesASlideThatLacksATile`).
 
 **Tests.** `restore_completion_test.go`, and the completions in the model of `TestRestoresUnderRandomFaults`.

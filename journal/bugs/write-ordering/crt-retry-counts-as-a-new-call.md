@@ -6,4 +6,4 @@
 - **Test.** `checkCRTRetry`. The tester's script then lost 0 of 8.
 - **The first version refused new calls.** A tester, a model, showed that 3 of 12,000 failed on a busy shard: a possible retry is refused if its ID collides with a fingerprint of 32 bits.
   These requests now skip the fingerprints, like first attempts (`TestSDKRetryWithAForgottenResultUndoesNothing`). The tester's script then failed 0 of 24,000.
-- **Cost.** One more query for each large put or part. A retry of this client is recognized only by the detailed history: 20 minutes, or 262,144 writes of the shard.
+- **Cost.** One more query for each large put or part. A retry of this client is recognized only by the detailed history: 20 minutes, or 262,144 writes of the shard (`TestKnownBugCRTRetryAfterTheDetailedHistoryUndoesADelete`).
