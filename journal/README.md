@@ -235,7 +235,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 - [The backup's copy of the audit log kept a purged name](bugs/backup/audit-copy-keeps-purged-name.md)
 - [`complete_until` passes changes that the backup lacks](bugs/backup/complete-until-passes-unfinished-work.md)
-- [A copied hold denied the copy of its own tiles](bugs/backup/copied-hold-denies-its-own-tiles.md)
+- [A copied hold denied the copy of its own tiles (open)](bugs/backup/copied-hold-denies-its-own-tiles.md)
 - [A copied purge erases a tile that is deleted while it runs](bugs/backup/copied-purge-erases-later-delete.md)
 - [A copied purge ran before the deletes that the backup's retention had denied](bugs/backup/copied-purge-precedes-denied-deletes.md)
 - [The failback to a rebuilt main site drops every legal hold](bugs/backup/failback-drops-legal-holds.md)
@@ -256,6 +256,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A forced recovery of the backup stopped the audit copy and all copied purges](bugs/backup/recovery-stops-the-audit-copy.md)
 - [A renamed tile is missing from the backup under both names](bugs/backup/renamed-tile-missing-under-both-names.md)
 - [Under the shipped unit, two followers keep replacing each other](bugs/backup/replaced-follower-restarts.md)
+- [A hold that the main site replaced by another left the backup with none](bugs/backup/replaced-hold-leaves-a-gap.md)
 - [A reset confirmed the deletes up to the follower's next start](bugs/backup/reset-confirms-later-deletes.md)
 - [A backup with a retention kept metadata that the main site had undone](bugs/backup/restored-attributes-are-not-copied.md)
 - [A copied retention denies the changes that preceded it](bugs/backup/retention-precedes-earlier-changes.md)

@@ -13,7 +13,7 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | `complete_until` passes stale or unreadable tiles; O14 | Fixed | [complete-until-passes-unfinished-work](backup/complete-until-passes-unfinished-work.md), [unread-release-drops-deletes](backup/unread-release-drops-deletes.md) | Passes |
 | O4: a renamed tile has neither name | Fixed for any number of renames within four intervals. Endless ones cannot be told from temporary files, by proof. A name between the bounds of over 16 deletes is not noticed. | [renamed-tile-missing-under-both-names](backup/renamed-tile-missing-under-both-names.md) | None; `TestFollow/rename-fails` and `/renames` |
 | Held tiles that a rule has expired never arrive | Fixed | [held-tiles-expire-before-their-hold](backup/held-tiles-expire-before-their-hold.md) | The tester's script passes |
-| A copied hold denies copies after a recovery | Fixed | [copied-hold-denies-its-own-tiles](backup/copied-hold-denies-its-own-tiles.md) | None; `TestFollow/held-older` |
+| A copied hold denies copies after a recovery | Open. The fix lost held tiles, and was withdrawn. | [copied-hold-denies-its-own-tiles](backup/copied-hold-denies-its-own-tiles.md) | None; `TestFollow/known-held` |
 | A failback deletes, replaces or rewrites tiles | Fixed | [failback-takes-backup-state-for-changes](backup/failback-takes-backup-state-for-changes.md) | The tester's scripts pass |
 | Restored metadata does not reach a backup with a retention | Fixed. **Open** during a suspension, for which nothing was built. | [restored-attributes-are-not-copied](backup/restored-attributes-are-not-copied.md) | The tester's script passes; `TestFollow/known-metadata` is expected to fail |
 | A longer grace time is not copied | Fixed without a lock | [grace-time-is-copied-once](backup/grace-time-is-copied-once.md) | The tester's script passes |

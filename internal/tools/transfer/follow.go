@@ -104,8 +104,6 @@ type follower struct {
 	storedStandby    *protocol.Standby
 	standbyStoredAt  time.Time
 	heldComparison   heldComparison
-	// reopenedHolds has the identities of the holds that this claim has released for the tiles that differ under them.
-	reopenedHolds map[client.LegalHold]bool
 	// mayHaveStaleHold means that the destination may have a copied hold that the source has released since.
 	mayHaveStaleHold bool
 	// configuration is the last one of the source.

@@ -1,10 +1,13 @@
 package transfer
 
 import (
+	"slices"
+	"testing"
 	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/testing/knownbug"
 )
 
 // putExpiredTiles gives the backup a lifecycle rule, and the main site tiles in each of directories that are too old for it.
@@ -51,31 +54,60 @@ func testRetainedTilesArriveDespiteALifecycleRule(p *sitePair) {
 	p.requireProtectedTiles("")
 }
 
-// The backup has the state after a forced recovery that has lost the last overwrite before each hold. One tile also has a
-// hold of its own there.
-func testOlderTileUnderACopiedHoldIsReplaced(p *sitePair) {
+// The backup has the state after a forced recovery that has lost the last overwrite before the hold.
+func testKnownBugOlderTileUnderACopiedHold(p *sitePair) {
 	ctx, store := p.t.Context(), p.backup.store
-	p.putTiles(p.main, "held", "a/1", "b/1")
-	holds := []client.LegalHold{{Prefix: "a/", Name: "a", Reason: "test"}, {Prefix: "b/", Name: "b", Reason: "test"}}
-	requireNoError(p.t, p.main.store.SetLegalHolds(ctx, p.bucket, holds...))
+	p.putTiles(p.main, "held", "a/1")
+	hold := client.LegalHold{Prefix: "a/", Name: "a", Reason: "test"}
+	requireNoError(p.t, p.main.store.SetLegalHolds(ctx, p.bucket, hold))
 	p.copyOnce(copyProtections)
 	copied, err := store.ListLegalHolds(ctx, p.bucket, "")
-	requireNoError(p.t, err, store.ReleaseLegalHolds(ctx, p.bucket, holds...))
-	p.putTiles(p.backup, "older", "a/1", "b/1")
-	holds[0].Reason, holds[1].Reason = copied[0].Reason, copied[1].Reason
-	own := client.LegalHold{Prefix: "b/", Name: "own", Reason: "test"}
-	requireNoError(p.t, store.SetLegalHolds(ctx, p.bucket, append(holds, own)...))
-	before, err := store.ListLegalHolds(ctx, p.bucket, "")
-	requireNoError(p.t, err)
+	requireNoError(p.t, err, store.ReleaseLegalHolds(ctx, p.bucket, hold))
+	p.putTiles(p.backup, "older", "a/1")
+	hold.Reason = copied[0].Reason
+	requireNoError(p.t, store.SetLegalHolds(ctx, p.bucket, hold))
 	p.resetBackup()
 	p.startFollower(copyProtections)
-	p.waitForBackup("the held tile arrives", func(status.Backup) bool {
-		return p.listVersions(p.backup, "")["a/1"] == p.listVersions(p.main, "")["a/1"]
-	})
-	if after, err := store.ListLegalHolds(ctx, p.bucket, ""); err != nil || len(after) < 2 || after[len(after)-2].Version != before[1].Version {
-		p.t.Fatalf("the backup has the holds %+v and error %v, expected that the hold b is unchanged", after, err)
+	p.waitForBackup("the tile has failed", func(backup status.Backup) bool { return backup.FailedTileCount == 1 })
+	// Each of these takes a further round, in which the hold must stay.
+	for _, key := range formatKeys("later/%d", 4) {
+		p.putTiles(p.main, "first", key)
+		p.waitForBackup("a later tile arrives", func(status.Backup) bool {
+			p.requireHolds("a")
+			return p.listVersions(p.backup, "")[key] != ""
+		})
 	}
-	requireNoError(p.t, store.ReleaseLegalHolds(ctx, p.bucket, own))
+	hasArrived := p.listVersions(p.backup, "")["a/1"] == p.listVersions(p.main, "")["a/1"]
+	knownbug.ExpectFailure(p.t, "the held tile has not arrived", func(t *testing.T) {
+		if !hasArrived {
+			t.Error("the held tile has not arrived")
+		}
+	})
+	requireNoError(p.t, store.ReleaseLegalHolds(ctx, p.bucket, hold))
 	p.requireMirror()
-	p.requireHolds("a", "b")
+	p.requireHolds("a")
+}
+
+// The study b/ has a gap between its holds, in which a tile changes.
+func testReplacedHoldLeavesNoGap(p *sitePair) {
+	ctx, store := p.t.Context(), p.main.store
+	newHold := func(prefix, name string) client.LegalHold {
+		return client.LegalHold{Prefix: prefix, Name: name, Reason: "test"}
+	}
+	p.putTiles(p.main, "first", "a/1/1", "b/1")
+	requireNoError(p.t, store.SetLegalHolds(ctx, p.bucket, newHold("a/1/", "a-first"), newHold("b/", "b-first")))
+	p.copyOnce(copyProtections)
+	requireNoError(p.t, store.SetLegalHolds(ctx, p.bucket, newHold("a/", "a-second")),
+		store.ReleaseLegalHolds(ctx, p.bucket, newHold("a/1/", "a-first"), newHold("b/", "b-first")))
+	p.putTiles(p.main, "second", "b/1")
+	requireNoError(p.t, store.SetLegalHolds(ctx, p.bucket, newHold("b/", "b-second")))
+	p.startFollower(copyProtections)
+	p.waitForBackup("only the second holds remain", func(status.Backup) bool {
+		holds, err := p.backup.store.ListLegalHolds(ctx, p.bucket, "")
+		if requireNoError(p.t, err); !slices.ContainsFunc(holds, func(hold client.LegalHold) bool { return hold.Name[0] == 'a' }) {
+			p.t.Fatalf("the backup has the holds %+v, expected one on a/1/", holds)
+		}
+		return len(holds) == 2 && holds[0].Name == "a-second" && holds[1].Name == "b-second"
+	})
+	p.requireMirror()
 }

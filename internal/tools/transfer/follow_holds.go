@@ -13,6 +13,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -114,27 +115,26 @@ func (f *follower) setHolds(ctx context.Context, sourceTag string, storedHolds m
 }
 
 // releaseHolds also releases a hold that the source has released and set again, if the changes in between are denied.
-// It is then set again after them. So is a hold under which the destination has other tiles than the source.
+// It is then set again after them. Likewise, a released hold stays until each overlapping one is set, unless it denies a change.
 func (f *follower) releaseHolds(ctx context.Context, sourceTag string, storedHolds []client.LegalHold, sourceHolds map[client.LegalHold]client.LegalHold) error {
 	var released []client.LegalHold
 	heldKeys, mayHaveStaleHold := f.pending.listHeldKeys(), false
-	isReopened := f.findReopenedHolds(sourceTag, storedHolds, heldKeys)
+	unsetPrefixes := f.listUnsetPrefixes(indexHolds(storedHolds), sourceHolds)
 	for _, stored := range storedHolds {
 		identity := getHoldIdentity(stored)
 		source, isInSource := sourceHolds[identity]
 		wasSetAgain := strings.Contains(stored.Reason, sourceTag) && !strings.HasSuffix(stored.Reason, formatHoldTag(sourceTag, source))
+		hasSuccessor := wasSetAgain && isInSource || !isInSource && slices.ContainsFunc(unsetPrefixes, func(prefix string) bool { return clustermap.ArePrefixesNested(prefix, stored.Prefix) })
 		switch {
 		case !strings.HasPrefix(stored.Reason, copiedReasonPrefix) || !f.isFromPresentSource(sourceTag, stored):
-		case !isInSource || wasSetAgain && len(heldKeys) > 0 || isReopened[identity]:
+		case hasSuccessor && !slices.ContainsFunc(heldKeys, tile.Selection{Prefix: stored.Prefix, IsPartial: stored.IsPartial}.Contains):
+			mayHaveStaleHold = true
+		case hasSuccessor || !isInSource:
 			if _, isPending := f.pendingHolds[identity]; isInSource && !isPending {
 				f.pendingHolds[identity] = pendingProtection{seenAt: time.Now(), previousUntil: f.getFinishedProgress().CompleteUntil}
 			}
-			if identity.Reason = "released at the source"; isInSource && !wasSetAgain {
-				identity.Reason = "released until the held tiles of the source are copied"
-			}
+			identity.Reason = "released at the source"
 			released = append(released, identity)
-		case wasSetAgain:
-			mayHaveStaleHold = true
 		}
 	}
 	for batch := range slices.Chunk(released, protocol.MaxChangedLegalHoldCount) {
@@ -145,36 +145,16 @@ func (f *follower) releaseHolds(ctx context.Context, sourceTag string, storedHol
 			return err
 		}
 	}
-	maps.Copy(f.reopenedHolds, isReopened)
 	f.mayHaveStaleHold = mayHaveStaleHold
 	return nil
 }
 
-// findReopenedHolds returns the identities of the holds on each of heldKeys that only copies of the present source deny.
-// That source has had no forced recovery since, so it has the held version, which the destination has lost or never got.
-// Each hold is returned once, because a copy that fails for another reason too must not keep it released.
-func (f *follower) findReopenedHolds(sourceTag string, storedHolds []client.LegalHold, heldKeys []string) map[client.LegalHold]bool {
-	isReopened := map[client.LegalHold]bool{}
-	keys := slices.DeleteFunc(slices.Clone(heldKeys), func(key string) bool { return !isFailedPut(key, f.pending.keys[key].cause) })
-	slices.Sort(keys)
-	isCopied := func(hold client.LegalHold) bool {
-		return strings.HasPrefix(hold.Reason, copiedReasonPrefix) && strings.Contains(hold.Reason, sourceTag) && !f.reopenedHolds[getHoldIdentity(hold)]
-	}
-	isDeniedByOther := map[string]bool{}
-	for _, selectsCopies := range []bool{false, true} {
-		for _, hold := range storedHolds {
-			if isCopied(hold) != selectsCopies {
-				continue
-			}
-			selection := tile.Selection{Prefix: hold.Prefix, IsPartial: hold.IsPartial}
-			for index, _ := slices.BinarySearch(keys, hold.Prefix); index < len(keys) && strings.HasPrefix(keys[index], hold.Prefix); index++ {
-				if key := keys[index]; selection.Contains(key) && !selectsCopies {
-					isDeniedByOther[key] = true
-				} else if selection.Contains(key) && !isDeniedByOther[key] {
-					isReopened[getHoldIdentity(hold)] = true
-				}
-			}
+// listUnsetPrefixes returns those of the source's holds that may not be in force in the destination.
+func (f *follower) listUnsetPrefixes(storedHolds, sourceHolds map[client.LegalHold]client.LegalHold) (prefixes []string) {
+	for identity := range sourceHolds {
+		if _, isPending := f.pendingHolds[identity]; isPending || storedHolds[identity].Name == "" {
+			prefixes = append(prefixes, identity.Prefix)
 		}
 	}
-	return isReopened
+	return prefixes
 }

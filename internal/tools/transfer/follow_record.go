@@ -126,7 +126,7 @@ func (f *follower) loadProgress(stored clustermap.FollowerProgress, presentCurso
 	for _, incomplete := range stored.IncompleteSlides {
 		f.incomplete[incomplete.Slide] = incomplete.ChangedAt
 	}
-	f.scanCount, f.heldComparison, f.reopenedHolds = scanCount{}, heldComparison{}, map[client.LegalHold]bool{}
+	f.scanCount, f.heldComparison = scanCount{}, heldComparison{}
 	if stored.Cursor == "" {
 		if stored.DiscardedCursor == "" && !isNew && hasTiles {
 			f.suspendDeletes("the follower's state does not show which source its tiles are from")

@@ -58,7 +58,7 @@ var followTests = map[string]func(*sitePair){
 	"parts-follow": testFollowerCompletesNoOtherParts, "parts-delete": testMarkerDeletesThePartsOfOtherPartitions,
 	"parts-delayed": testImageIsCompletedAfterTheDelayedDeleteOfAPart, "parts-partitions": testPartitionsOfAnImportCompleteImagesThatHaveLostAPart,
 	"revoked-rebuilt": testRebuiltSiteKeepsARevocation, "renames-busy": testRenamesInABusySlide, "renames-partitions": testRenamesAcrossPartitions,
-	"held-expired": testHeldTilesArriveDespiteALifecycleRule, "retained-expired": testRetainedTilesArriveDespiteALifecycleRule, "held-older": testOlderTileUnderACopiedHoldIsReplaced,
+	"held-expired": testHeldTilesArriveDespiteALifecycleRule, "retained-expired": testRetainedTilesArriveDespiteALifecycleRule, "known-held": testKnownBugOlderTileUnderACopiedHold, "hold-replaced": testReplacedHoldLeavesNoGap,
 	"known-metadata": testKnownBugMetadataRestoredDuringASuspension,
 }
 
