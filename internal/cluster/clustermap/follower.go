@@ -21,7 +21,12 @@ type Backup struct {
 	ResetAt time.Time `json:"reset_at,omitzero"`
 	// HasFailedBack means that the last reset has ended a failover of the bucket. It needs Level4.
 	HasFailedBack bool `json:"has_failed_back,omitempty"`
+	// HasConfirmedExpiries means that the last reset has ended an ExpirySuspension, outside a failback. It needs Level4.
+	HasConfirmedExpiries bool `json:"has_confirmed_expiries,omitempty"`
 }
+
+// ExpirySuspension starts the FollowerProgress.Suspension of a follower that would delete tiles in Failover.Expiries.
+const ExpirySuspension = "the source's own lifecycle rules had expired tiles by its failover"
 
 // StandbySettings is the source's settings that only a failover puts in force: they would delete tiles, refuse copies,
 // or be irreversible.
@@ -51,9 +56,9 @@ type BackupSummary struct {
 	FailedPutPartitions []int `json:"failed_put_partitions,omitempty"`
 	// MissedNameCount is the sum of the partitions.
 	MissedNameCount uint64 `json:"missed_name_count,omitempty"`
-	// ResetAt and HasFailedBack are those of Backup. They are the only fields in the response to a request for the origins.
-	ResetAt       time.Time `json:"reset_at,omitzero"`
-	HasFailedBack bool      `json:"has_failed_back,omitempty"`
+	// ResetAt and HasConfirmedExpiries are those of Backup. They are the only fields in the response to a request for the origins.
+	ResetAt              time.Time `json:"reset_at,omitzero"`
+	HasConfirmedExpiries bool      `json:"has_confirmed_expiries,omitempty"`
 	// BackupVersion is Backup.Version. A control leader of an earlier release sets neither this field nor CopiedUntil.
 	BackupVersion uint64 `json:"backup_version,omitempty"`
 }

@@ -34,11 +34,12 @@ func (l *leader) commitBackupChange(request *AdminRequest) error {
 
 func planBackupChange(current *state, table followerTable, request *AdminRequest, now time.Time) (*delta, *followerChange, error) {
 	bucket, exists := current.Buckets[request.Bucket]
-	removal := &followerChange{}
+	removal, hasExpirySuspension := &followerChange{}, false
 	table, _ = table.selectValid(&current.Map)
 	for _, record := range table {
 		if record.Bucket == request.Bucket {
 			removal.RemovedIDs = append(removal.RemovedIDs, record.ID)
+			hasExpirySuspension = hasExpirySuspension || strings.HasPrefix(record.Progress.Suspension, clustermap.ExpirySuspension)
 		}
 	}
 	switch {
@@ -55,6 +56,7 @@ func planBackupChange(current *state, table followerTable, request *AdminRequest
 		}
 		if current.HasLevel(clustermap.Level4) {
 			reset.ResetAt, reset.HasFailedBack = now.UTC(), endsFailback
+			reset.HasConfirmedExpiries = hasExpirySuspension && !endsFailback
 		}
 		bucket.Backup, access.Standby = reset, access.Standby.replace(request.Bucket, nil)
 		changes, err := planBucketAndAccess(current, request.Bucket, &bucket, &access)

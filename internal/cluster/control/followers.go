@@ -182,7 +182,7 @@ func (l *leader) commitFollower(request *protocol.FollowerRequest) (stored *clus
 		backup := current.Buckets[request.Follower.Bucket].Backup
 		return &clustermap.Follower{
 			Progress: clustermap.FollowerProgress{Origins: l.group.getFollowers().listOrigins(current, request.Follower.FollowerName)},
-			Summary:  clustermap.BackupSummary{ResetAt: backup.ResetAt, HasFailedBack: backup.HasFailedBack},
+			Summary:  clustermap.BackupSummary{ResetAt: backup.ResetAt, HasConfirmedExpiries: backup.HasConfirmedExpiries},
 			Failover: l.group.getFollowers().describeFailover(current, request.Follower.FollowerName),
 		}, nil
 	}

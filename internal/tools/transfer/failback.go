@@ -63,13 +63,13 @@ func (r *round) checkBackupExpiries(ctx context.Context, absentKeys []string, st
 	return nil
 }
 
-// requireConfirmedExpiries returns a suspension unless the destination's last reset was more than a step of a failback.
+// requireConfirmedExpiries returns a suspension unless the destination's last reset has ended one.
 func (r *round) requireConfirmedExpiries(ctx context.Context) error {
 	stored, err := r.store.UpdateFollower(ctx, protocol.FollowerRequest{Follower: clustermap.Follower{FollowerName: r.record.FollowerName}, ListsOrigins: true})
 	if err != nil && !errors.Is(err, client.ErrInvalid) {
 		return err
-	} else if err != nil || stored.Summary.ResetAt.IsZero() || stored.Summary.HasFailedBack {
-		return suspension("the source's own lifecycle rules had expired tiles by its failover that no rule of this bucket expires, as found at " + formatNow())
+	} else if err != nil || !stored.Summary.HasConfirmedExpiries {
+		return suspension(clustermap.ExpirySuspension + " that no rule of this bucket expires, as found at " + formatNow())
 	}
 	r.hasConfirmedExpiries.Store(true)
 	return nil

@@ -81,7 +81,10 @@ func (p *sitePair) failOverWithoutOldTile() {
 
 func testResetConfirmsTheExpiriesOfAFailedOverSource(p, reverse *sitePair) {
 	p.failOverWithoutOldTile()
+	reverse.copyOnce(func(job *Follow) { job.Deletes = false })
+	reverse.resetBackup()
 	reverse.copyOnce(nil)
+	p.requireContent(p.main, "old/1", "first")
 	reverse.failOver()
 	reverse.resetBackup()
 	reverse.copyOnce(nil)
