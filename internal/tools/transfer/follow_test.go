@@ -59,7 +59,7 @@ var followTests = map[string]func(*sitePair){
 	"parts-delayed": testImageIsCompletedAfterTheDelayedDeleteOfAPart, "parts-partitions": testPartitionsOfAnImportCompleteImagesThatHaveLostAPart,
 	"revoked-rebuilt": testRebuiltSiteKeepsARevocation, "renames-busy": testRenamesInABusySlide, "renames-partitions": testRenamesAcrossPartitions,
 	"held-expired": testHeldTilesArriveDespiteALifecycleRule, "retained-expired": testRetainedTilesArriveDespiteALifecycleRule, "known-held": testKnownBugOlderTileUnderACopiedHold, "hold-replaced": testReplacedHoldLeavesNoGap,
-	"known-metadata": testKnownBugMetadataRestoredDuringASuspension,
+	"known-metadata": testKnownBugMetadataRestoredDuringASuspension, "known-marker": testKnownBugMarkerWaitsForALaterPart, "known-gap": testKnownBugReplacedHoldOverAnOlderTile,
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,6 +113,59 @@ func testKnownBugMetadataRestoredDuringASuspension(p *sitePair) {
 	knownbug.ExpectFailure(p.t, `the backup has the patient "wrong"`, func(t *testing.T) {
 		if patient := info.Attributes.Metadata["patient"]; patient != "right" {
 			t.Errorf("the backup has the patient %q after a reset, expected that of the source", patient)
+		}
+	})
+}
+
+// A job completes an image again after the partition of its part has copied the first state. A job that keeps doing so
+// is always that far ahead.
+func testKnownBugMarkerWaitsForALaterPart(p *sitePair) {
+	slide, part := findSharedSlide("d%d/S.zarr/", "d%d/S.zarr/s0/0")
+	owner, other := p.startOneOfTwo(0), p.startOneOfTwo(1)
+	p.waitUntilCurrent()
+	requireNoError(p.t, owner.stop())
+	p.putImage("first", slide, part)
+	completedAt := time.Now()
+	p.waitForBackup("the partition of the part is current", func(backup status.Backup) bool {
+		return slices.ContainsFunc(backup.Partitions, func(partition status.BackupPartition) bool { return partition.CompleteUntil.After(completedAt) })
+	})
+	requireNoError(p.t, other.stop())
+	p.putImage("second", slide, part)
+	p.startOneOfTwo(0)
+	backup := p.waitForBackup("the marker is copied or fails", func(backup status.Backup) bool {
+		return backup.FailedTileCount > 0 || backup.CompleteUntil.After(completedAt)
+	})
+	knownbug.ExpectFailure(p.t, "complete_until stays before the first completion", func(t *testing.T) {
+		if !backup.CompleteUntil.After(completedAt) {
+			t.Errorf("complete_until stays before the first completion, whose part is copied: %+v", backup)
+		}
+	})
+}
+
+// Without --delete, the backup still has a tile that the main site deleted before the hold, and has put again since.
+// That put can arrive only while the backup has no hold.
+func testKnownBugReplacedHoldOverAnOlderTile(p *sitePair) {
+	ctx := p.t.Context()
+	first, second := client.LegalHold{Prefix: "a/", Name: "first", Reason: "test"}, client.LegalHold{Prefix: "a/", Name: "second", Reason: "test"}
+	p.putTiles(p.main, "older", "a/1", "a/2")
+	p.startFollower(func(job *Follow) { copyProtections(job); job.Deletes = false })
+	p.waitUntilCurrent()
+	p.deleteTiles("a/1")
+	requireNoError(p.t, p.main.store.SetLegalHolds(ctx, p.bucket, first))
+	p.waitUntilCurrent()
+	p.requireHolds(first.Name)
+	p.putTiles(p.main, "newer", "a/1")
+	p.waitForBackup("the hold denies the put", func(backup status.Backup) bool { return backup.FailedTileCount == 1 })
+	requireNoError(p.t, p.main.store.SetLegalHolds(ctx, p.bucket, second), p.main.store.ReleaseLegalHolds(ctx, p.bucket, first))
+	p.waitForBackup("the second hold is set", func(status.Backup) bool {
+		holds, err := p.backup.store.ListLegalHolds(ctx, p.bucket, "")
+		return err == nil && slices.ContainsFunc(holds, func(hold client.LegalHold) bool { return hold.Name == second.Name })
+	})
+	content, _, err := p.backup.store.Get(ctx, p.bucket, "a/1")
+	requireNoError(p.t, err)
+	knownbug.ExpectFailure(p.t, "the backup had no hold", func(t *testing.T) {
+		if string(content) != "older" {
+			t.Error("the backup had no hold for a while, since a held tile was replaced")
 		}
 	})
 }
