@@ -248,6 +248,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A longer grace time of the main site stopped the backup](bugs/backup/grace-time-is-copied-once.md)
 - [The backup got a hold, but none of its old tiles](bugs/backup/held-tiles-expire-before-their-hold.md)
 - [An outage during Zarr's grace time stops the backup for the whole retention](bugs/backup/late-zarr-metadata-stops-backup.md)
+- [With partitions, `complete_until` stops while a job keeps completing its images (open)](bugs/backup/marker-waits-for-later-parts.md)
 - [A mass delete empties the backup without a suspension](bugs/backup/mass-delete-guard-estimates.md)
 - [Puts in the root suspend a follower that copies numbered directories under a prefix](bugs/backup/numbered-directories-under-a-prefix.md)
 - [One gateway with an expired certificate stops the backup](bugs/backup/one-expired-certificate-stops-backup.md)

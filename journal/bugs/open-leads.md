@@ -288,6 +288,7 @@ The [README](../../README.md#known-issues) lists the open bugs, and the tables `
 **Seen, and not traced:**
 
 - On 50 machines, [one run](../measurements/fleet-level-4.md) had a stall of 31 s. A stall of 1 s at five times the peak share was not run again.
+- With a main site of 35b706de, a partitioned import twice left an image incomplete.
 - After the loss of all SSDs of a shard, 24 unchanged tiles were lost. They were probably still staged, which could not be verified: four reruns of that script on processes, with 0 to 1,400 bytes of metadata, lost none of 6,000 unchanged tiles.
   The script also counts a tile whose put got 503, as 1,163 and 4,736 puts of other tiles did in two reruns. With the loss just after the puts, it lost 1,155 tiles, of which 112 were on no capacity disk yet.
 
@@ -300,6 +301,8 @@ The [README](../../README.md#known-issues) lists the open bugs, and the tables `
 - A clock that is ahead at the backup [keeps keys revoked](backup/revocation-after-failback-is-permanent.md) after a failback.
 - Without an undelete period, [a second completion](large-objects/second-completion.md) after a restart can store a deleted object again.
 - A first upload is [still sent twice](transfer/first-upload-is-sent-twice.md) after a delete of its prefix, or a failover of the catalog.
+- A [repeated fetch](overload/late-chunk-read-stalls-later-gets.md) uses the layout of the stalled one.
+- The [start reserve](space/full-ssd-blocks-a-start.md) is all zeros, for which a compressing file system may reserve nothing.
 
 Many other entries have a line "Not covered". Those of earlier sessions were not checked again.
 
@@ -307,6 +310,6 @@ Many other entries have a line "Not covered". Those of earlier sessions were not
 
 - The model of [`TestRandomRecoveries`](recovery/model-requires-a-failed-checkpoint.md), the [healing step](flaky-tests/healing-ignores-an-unidentified-disk.md) of the random simulation, and [a test of a full cluster](flaky-tests/weakened-tests-space.md).
 
-**Not attacked:** the fixes of the last finds, which are 6b83e382, 8479535a, 0ff752ea, aa91aaf2, a4c48b43, 974a013b, 3f677b71 and 766b5caf.
+**Not attacked:** the fixes of the last finds, above all f4a1e77c and the later commits.
 
 **Not run:** wrong clocks on processes, Lightning by a tester, the rotation of secrets, restores over an audit log of gigabytes, and an index of 94 GB.

@@ -17,6 +17,8 @@ A model went through the rows. "Passes" means that the row's cases were run on r
 | A failback deletes, replaces or rewrites tiles | Fixed | [failback-takes-backup-state-for-changes](backup/failback-takes-backup-state-for-changes.md) | The tester's scripts pass |
 | Restored metadata does not reach a backup with a retention | Fixed. **Open** during a suspension, for which nothing was built. | [restored-attributes-are-not-copied](backup/restored-attributes-are-not-copied.md) | The tester's script passes; `TestFollow/known-metadata` is expected to fail |
 | A longer grace time is not copied | Fixed without a lock | [grace-time-is-copied-once](backup/grace-time-is-copied-once.md) | The tester's script passes |
+| With partitions, `complete_until` stops beside repeated completions | **Open**, and not tried | [marker-waits-for-later-parts](backup/marker-waits-for-later-parts.md) | `TestFollow/known-marker` is expected to fail |
+| A replaced hold leaves a gap | Fixed. **Open** beside an older version of a held tile. | [replaced-hold-leaves-a-gap](backup/replaced-hold-leaves-a-gap.md) | `TestFollow/hold-replaced` and `/known-gap` |
 | A copied retention or a quota stops the backup | Fixed | [retention-precedes-earlier-changes](backup/retention-precedes-earlier-changes.md), [quota-stops-backup](backup/quota-stops-backup.md) | Passes |
 | Zarr's grace time stops the backup | Fixed without a lock. With one, or without `admin`, proved impossible. | [late-zarr-metadata-stops-backup](backup/late-zarr-metadata-stops-backup.md) | Passes |
 | An import fails on a multipart object under a retention | Fixed | [import-fails-on-multipart-under-retention](transfer/import-fails-on-multipart-under-retention.md) | Passes |
