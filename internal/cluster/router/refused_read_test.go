@@ -36,3 +36,31 @@ func TestRefusedReadIsNotRetriedPastItsTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestReadThatIsRefusedAfterAPauseIsRetried(t *testing.T) {
+	for _, pauseTime := range []time.Duration{2600 * time.Millisecond, 4 * time.Second} {
+		runCluster(t, 1, func(c *testCluster) {
+			attemptCount := 0
+			leader := c.network.Attach(c.processes[c.leader], formatAddress(c.leader), "")
+			leader.Handle(rpc.MethodRead, func(rpc.Request) ([][]byte, error) {
+				header := protocol.Header{Status: protocol.StatusOK}
+				if attemptCount++; attemptCount == 1 {
+					sched.Sleep(c.processes[c.leader], pauseTime)
+					header.Status = protocol.StatusOverloaded
+				}
+				return [][]byte{header.Append(nil)}, nil
+			})
+			var done sched.Event
+			var err error
+			read := &Read{Shard: 1, Method: rpc.MethodRead, Handler: func(_ *wire.Reader, failure error) {
+				err = failure
+				done.Set()
+			}}
+			c.router.StartRead(context.Background(), nil, read, DefaultTimeout)
+			done.Wait(context.Background(), c.process, sched.Forever)
+			if err != nil || attemptCount != 2 {
+				t.Errorf("with pauseTime %v, the read ends with %v after %d attempts; expected nil and 2", pauseTime, err, attemptCount)
+			}
+		})
+	}
+}

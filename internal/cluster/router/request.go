@@ -57,6 +57,7 @@ type request struct {
 	// lastFailure is the cause that a timeout reports.
 	lastFailure protocol.Header
 	// refusalTime is 0, or how long the last attempt of a read has waited at an overloaded leader. A retry needs as long.
+	// It is 0 after the first refusal, whose wait may have been a pause of the leader.
 	refusalTime time.Duration
 	// lastRefusal is the message of the last response with StatusUnavailable, which refusingNode has sent.
 	lastRefusal  string
@@ -275,10 +276,10 @@ func (r *request) finishAttempt(node *clustermap.Node, sentAt, timeout time.Dura
 		r.excludeTransferTime(r.router.scheduler.Now() - sentAt)
 	}
 	if isRetryable(header.Status) {
-		r.lastFailure = header
-		if r.isRead && header.Status == protocol.StatusOverloaded {
+		if r.isRead && header.Status == protocol.StatusOverloaded && r.lastFailure.Status == protocol.StatusOverloaded {
 			r.refusalTime = r.router.scheduler.Now() - sentAt
 		}
+		r.lastFailure = header
 		if header.Status == protocol.StatusUnavailable {
 			r.lastRefusal, r.refusingNode = header.Message, node.ID
 		} else if header.Status == protocol.StatusNotLeader && header.Leader != 0 && header.Leader == r.refusingNode {

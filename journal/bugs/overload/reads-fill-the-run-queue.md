@@ -8,7 +8,7 @@
   up to 49,000 polls of requests that waited for a search, and a fifth more bytes read for decodes. Each poll also scanned all waiters of its `sched.Event`.
 - **Fix.**
   - `rpc.taskPacer` starts 16 reads, or 4 for each thread, in each pass through the run queue. The others wait in a plain queue, with no goroutine or timer. Reads that wait for disks are not limited.
-  - A read that has waited there for 2 s is refused before its lookup, so a leader starts no chunk read for a gateway that has timed out. The router retries only if as much time remains.
+  - A read that has waited there for 2 s is refused before its lookup, so a leader starts no chunk read for a gateway that has timed out. After a second refusal, the router retries only if as much time remains.
   - That queue counts as congestion for the gateway's limit, since probes no longer see it. Reads leave a quarter of the handlers to writes. A waiter leaves an `Event` in constant time.
 - **Tests.** `TestExcessReadsWaitOutsideTheRunQueue` (3,000 runnable goroutines before), `TestReadThatHasQueuedForTooLongIsRefused`, `TestRefusedReadIsNotRetriedPastItsTimeout`, `TestReadBacklogLeavesHandlersForWrites`.
 
