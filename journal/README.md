@@ -565,6 +565,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Refusals can outlast a pause near saturation (open)](bugs/overload/retry-storm-near-saturation.md)
 - [A second change of the leader sent puts twice more](bugs/overload/second-leader-change-resends-puts.md)
 - [Several slow nodes were avoided late, and stalling nodes regained their shards](bugs/overload/several-slow-nodes-and-returning-leaders.md)
+- [A pause of 2.6 s refused cold reads without a retry](bugs/overload/short-pause-refuses-reads.md)
 - [Reads did not decode around two slow nodes](bugs/overload/two-slow-nodes-are-read.md)
 
 ### purge
@@ -782,6 +783,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A leader whose SSD was full kept its shards, and refused their writes and deletes (F5)](bugs/space/leader-with-full-ssd.md)
 - [Leveling of a full cluster exceeds 2.0x (open)](bugs/space/leveling-of-a-full-cluster.md)
 - [Changes of attributes rebuilt listing tables outside the write budget](bugs/space/listing-tables-bypass-the-budget.md)
+- [A node that started on a full SSD made all shards of five nodes refuse puts](bugs/space/one-full-ssd-refuses-all-puts.md)
 - [A capacity file above its file system's size hid the fill level](bugs/space/oversized-file-hides-fill-level.md)
 - [A tile that was overwritten during a split had neither content after a restore](bugs/space/overwrite-during-split-is-not-sealed.md)
 - [Overwritten segments waited for a checkpoint that the budget could not pay for](bugs/space/overwritten-segments-outlive-reclaim-time.md)

@@ -87,7 +87,9 @@ func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMeth
 		return ErrFull
 	}
 	err := d.commit()
-	if err == nil {
+	if errors.Is(err, ErrFull) {
+		err = errSSDFull
+	} else if err == nil {
 		err = d.checkWriteError(d.useFiles(func() error { return d.writeSlot(write.allocated, header, buffer, method, class, cause) }))
 	}
 	d.mutex.Lock()

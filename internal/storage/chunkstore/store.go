@@ -160,6 +160,8 @@ func (s *Store) writeToAnyDisk(header Header, data []byte, write writeMethod, cl
 	for _, disk := range s.rankDisks(header.Length) {
 		if err := disk.writeChunk(header, buffer, write, class, cause, usesReserve); errors.Is(err, ErrBusy) {
 			refusal = ErrBusy
+		} else if errors.Is(err, errSSDFull) {
+			refusal = err // The slot log of another disk may still have space.
 		} else if !errors.Is(err, ErrFull) {
 			return err
 		}
@@ -172,6 +174,9 @@ func (s *Store) writeToAnyDisk(header Header, data []byte, write writeMethod, cl
 
 // errNoDiskInService replaces ErrFull, for which the shards would refuse puts.
 var errNoDiskInService = errors.New("the node has no capacity disk in service")
+
+// errSSDFull replaces ErrFull for the same reason, if a capacity disk has a free slot that cannot be recorded.
+var errSSDFull = errors.New("the node's SSD has no space for the slot table")
 
 func (s *Store) hasOnlyFailedDisks() bool {
 	return !slices.ContainsFunc(s.getDisks(), func(disk *capacityDisk) bool { return !disk.getStatus().IsOutOfService() })

@@ -82,12 +82,14 @@ func TestNoSpaceIsNotAFailure(t *testing.T) {
 		runSimulation(t, 3, 1, func(n *testNode) {
 			n.start()
 			n.writeRange(0, 3)
-			epoch, disk := n.store.GetStatus().StorageEpoch, n.capacityDisks[0]
+			epoch, disk, expected := n.store.GetStatus().StorageEpoch, n.capacityDisks[0], ErrFull
 			if isSSD {
-				disk = n.ssd
+				disk, expected = n.ssd, errSSDFull
 			}
 			disk.SetCapacity(disk.GetAllocatedSize())
-			n.requireError(n.write(3, fullLength, device.CauseSeal), ErrFull)
+			if err := n.write(3, fullLength, device.CauseSeal); err == nil || err.Error() != expected.Error() || errors.Is(err, ErrFull) == isSSD {
+				t.Fatalf("with isSSD %v, the error is %v, expected %v", isSSD, err, expected)
+			}
 			disk.SetCapacity(0)
 			n.writeRange(3, 5)
 			if n.store.GetStatus().StorageEpoch != epoch {
