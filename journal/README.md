@@ -752,6 +752,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [A second restore left a slide incomplete](bugs/restore/second-restore-left-a-slide-incomplete.md)
 - [Three wrong clocks misdate changes (open; no fix is possible)](bugs/restore/three-wrong-clocks.md)
 - [Two wrong clocks misdated changes](bugs/restore/two-wrong-clocks.md)
+- [A restore just after a restart of all nodes reports intact tiles as `unknown` (open)](bugs/restore/unknown-after-a-cold-start.md)
 - [A wider legal hold forgot the restorable time of a released one](bugs/restore/wider-hold-forgets-restorable-time.md)
 - [A restore included a write that no read had seen yet](bugs/restore/write-dated-before-its-commit.md)
 

@@ -31,6 +31,7 @@ The rows are those of the list of known bugs at 35b706de. "Earlier" means that t
 | Uploads stall for a hung disk | Fixed | [Fix](devices/upload-waits-for-hung-disk.md) |
 | Broken links between live nodes stop seals | Fixed. **Open**, and not tried: only replicas relay a request. | [Fix](cluster/cut-links-stop-seals.md) |
 | A late chunk read stalls later gets | Fixed | [Fix](overload/late-chunk-read-stalls-later-gets.md) |
+| A pause of 2.6 s refuses cold reads | Fixed | [Fix](overload/short-pause-refuses-reads.md) |
 | A split's handoff without a control quorum | Open. The attempt deleted a held tile. | [Attempt](cluster/split-without-control-group.md) |
 | A stopped node loses its ID | Open. The second attempt slowed every replacement. | [Attempts](cluster/blank-machine-displaces-node.md) |
 

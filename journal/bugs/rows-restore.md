@@ -52,6 +52,7 @@
 | A credential destroys locked tiles by removing nodes | [Fixed](access/forced-removal-destroys-locked-tiles.md) |
 | A recovery of the backup stops its audit copy and purges | [Fixed](backup/recovery-stops-the-audit-copy.md) |
 | A shard stays degraded | **Open.** [The fix was withdrawn](recovery/diverged-replica-never-catches-up.md). |
+| A restore just after a cold start reports intact tiles as `unknown` | **Open.** [No fix was tried](restore/unknown-after-a-cold-start.md). |
 | A shard without a checkpoint | **Open.** [Two attempts](recovery/first-checkpoint-waits-for-budget.md) have failed. |
 
 ## Contradictions between promises

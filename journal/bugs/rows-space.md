@@ -14,6 +14,7 @@ The rows are those of section 6 of the known bugs at 35b706de, and each exceptio
 | Versions keep a full cluster full | Fixed | [Entry](space/versions-take-the-reserve.md) |
 | Markers, new uploads and restores fill a full cluster | Fixed. As its cost, a full cluster refuses to restore most tiles with large metadata; no other design was built. | [Entry](space/records-take-the-reserve.md) |
 | Five nodes: a failed disk gives "cluster is full" | Fixed | [Entry](space/failed-disk-reported-as-full.md) |
+| Five nodes: a restart on a full SSD refuses all puts | Fixed. As its cost, the other nodes keep writing chunks in vain, which is open and not tried. | [Entry](space/one-full-ssd-refuses-all-puts.md) |
 | K30: puts refused at 82% | Failed attempt. It is a transient of 6 s after a split. | [Entry](space/split-counts-the-quota-twice.md) |
 | K31: a split waits for half full journals | Failed attempt, and a proof | [Entry](space/split-pending-on-full-journals.md) |
 | A split's child stops reclaiming | Fixed earlier | [Entry](checkpoints/split-child-loses-its-earnings.md) |

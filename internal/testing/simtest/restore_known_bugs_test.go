@@ -62,3 +62,30 @@ func TestKnownBugFullClusterRefusesARestoreOfLargeRecords(t *testing.T) {
 		})
 	})
 }
+
+func TestKnownBugRestoreJustAfterAColdStartReportsIntactTilesAsUnknown(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "reports intact tiles as unknown", func(t *testing.T) {
+		runTrial(t, simcluster.Options{NodeCount: 7, Settings: clustermap.Settings{ReclaimTime: 10 * time.Second}}, func(r *trial) {
+			r.Require(r.observer.client.CreateBucket(background, undeleteBucket))
+			r.setUndeletePeriod(time.Hour)
+			h := r.newSlideHistory(r.observer, "case-1", time.Hour)
+			h.putSlide(400)
+			h.Sleep(30 * time.Second)
+			intactAt := h.recordTime()
+			h.putSlide(400)
+			for restartCount := range 12 {
+				h.killAll()
+				startIfStopped(h.Machines...)
+				for range 40 {
+					counts, err := h.sender.client.PlanRestore(background, undeleteBucket, client.Selection{}, intactAt, func(client.RestoreChange) {})
+					if err == nil && counts.UnknownCount > 0 {
+						h.Fatalf("after restart %d, the plan reports intact tiles as unknown: %+v", restartCount+1, counts)
+					}
+					h.Sleep(25 * time.Millisecond)
+				}
+				h.WaitUntilHealthy()
+			}
+		})
+	})
+}

@@ -182,3 +182,21 @@ func TestPiecesOfARefusedObjectAreNotLogicalBytes(t *testing.T) {
 		})
 	})
 }
+
+// The other four nodes write the chunks of each seal that the fifth refuses.
+func TestKnownBugSealsBesideAFullSSDExceedTheAmplificationLimit(t *testing.T) {
+	restartOnFullSSD := func(r *trial) {
+		r.putMixSlide(steadyMix{tileCount: 200, tileSize: 6000}, 0)
+		r.Sleep(5 * time.Second)
+		r.Machines[1].Kill()
+		r.Machines[1].Start()
+		r.Sleep(time.Second)
+		r.Machines[1].SSD.SetCapacity(1)
+	}
+	expectExcessAmplification(t, simcluster.Options{}, restartOnFullSSD, func(r *trial) {
+		r.putMixSlide(steadyMix{tileCount: 600, tileSize: 6000}, 1)
+		r.Sleep(time.Minute)
+		r.Machines[1].SSD.SetCapacity(0)
+		r.WaitUntilHealthy()
+	})
+}

@@ -8,4 +8,5 @@
 - **Rerun:** on a saturated machine, the tester's script passed with and without the fix, mostly before any seal was due. With tiles of 20,000 bytes, 2,700 of 3,000 puts were refused without the fix, and none with it (two runs each).
 - **Cost:** the other nodes write the chunks of seals that cannot finish: 85 and 88 MiB for 58 MiB staged in those runs. They repeat that while the SSD is full: about 1.1 MiB/s in all, for 8 idle shards with 18 MiB staged.
   Once the SSD had space, the cluster sealed and was healthy within 10 s. Stripe writers and readers treat the node as failing after each refusal.
+- **Open:** that wear. `TestKnownBugSealsBesideAFullSSDExceedTheAmplificationLimit` is expected to fail.
 - **Not done:** the cluster map does not say that an SSD is full, so `ChooseGeometry` still counts the node. The staging limit of a shard is therefore not raised, as it is for a stopped node.
