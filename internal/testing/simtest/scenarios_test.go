@@ -305,9 +305,16 @@ func TestBitRotNeverReachesAReader(t *testing.T) {
 
 		staged := r.newTile("staged/0", 3000)
 		r.Require(r.observer.putTiles(background, staged))
-		leader := r.findShard()[0]
-		for _, found := range leader.SSD.FindBytes(staged.Data[:32]) {
-			leader.SSD.CorruptBytes(found.Name, found.Offset, 1)
+		// One replica stores the start of a payload, and it need not be the leader.
+		corruptedCount := 0
+		for _, machine := range r.Machines {
+			for _, found := range machine.SSD.FindBytes(staged.Data[:32]) {
+				machine.SSD.CorruptBytes(found.Name, found.Offset, 1)
+				corruptedCount++
+			}
+		}
+		if corruptedCount != 1 {
+			r.Fatalf("the SSDs have the start of the staged tile %d times, expected 1", corruptedCount)
 		}
 		r.putSlide("staged", 80)
 		r.waitForEvent("dropped a corrupt payload")
