@@ -141,6 +141,17 @@ func (h *slideHistory) newTile(key string, size int) client.Tile {
 	return created
 }
 
+// newSlide is that of the trial, for tiles of undeleteBucket.
+func (h *slideHistory) newSlide(name string, count int) []client.Tile {
+	tiles := h.trial.newSlide(name, count)
+	for _, created := range tiles {
+		value := history.ConvertMD5(*created.MD5)
+		h.contentStarts[value], h.undeleteContentStarts[value] = h.trial.contentStarts[value], h.trial.contentStarts[value]
+		delete(h.trial.contentStarts, value)
+	}
+	return tiles
+}
+
 func (h *slideHistory) putTiles(ctx context.Context, keys []string, put func(context.Context, string, []client.Tile) []client.Result) {
 	var tiles []client.Tile
 	isBackdated := h.drawBool(0.2)

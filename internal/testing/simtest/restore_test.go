@@ -310,7 +310,7 @@ func TestRetainedTilesSurviveTheLossOfAllSSDs(t *testing.T) {
 		h.deleteAll()
 		// Later tiles fill the stripes of the retained ones that are still staged.
 		for index := range 12 {
-			h.Require(h.observer.putTiles(background, h.newSlide(fmt.Sprint("filler-", index), 40)...))
+			h.Require(h.observer.putTiles(background, h.trial.newSlide(fmt.Sprint("filler-", index), 40)...))
 		}
 		scenario := &recoveryScenario{Cluster: h.Cluster}
 		scenario.waitForCheckpoints()

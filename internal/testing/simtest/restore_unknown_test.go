@@ -49,7 +49,7 @@ func (h *slideHistory) indexMixedSlide() slideSnapshot {
 	h.verifyTiles()
 	setDelay(time.Second)
 	for index := range 12 {
-		h.Require(h.observer.putTiles(background, h.newSlide(fmt.Sprint("filler-", index), 40)...))
+		h.Require(h.observer.putTiles(background, h.trial.newSlide(fmt.Sprint("filler-", index), 40)...))
 	}
 	h.WaitForStatus("a slide index", time.Minute, func(current *status.Status) bool { return current.SlideIndexTileCount > 1100 })
 	return intact

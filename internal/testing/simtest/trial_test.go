@@ -64,11 +64,13 @@ type trial struct {
 	keys          []string
 	lastPuts      map[string][16]byte
 	contentStarts map[history.Value]contentStart
-	states        map[*simcluster.Machine]*machineState
-	coverage      coverage
-	events        []string
-	onStep        func(step simcluster.Step)
-	traceHash     uint64
+	// undeleteContentStarts has the contents of the slides in undeleteBucket, which only a purge of that bucket erases.
+	undeleteContentStarts map[history.Value]contentStart
+	states                map[*simcluster.Machine]*machineState
+	coverage              coverage
+	events                []string
+	onStep                func(step simcluster.Step)
+	traceHash             uint64
 	// backgroundPuts has an event for each put of startSeal, which is set when it returns.
 	backgroundPuts []*sched.Event
 	// lastDeliveryAt is when the messages with a long delay have arrived.
@@ -91,7 +93,8 @@ func runTrial(t testing.TB, options simcluster.Options, scenario func(r *trial))
 	t.Helper()
 	r := &trial{
 		lastPuts: map[string][16]byte{}, contentStarts: map[history.Value]contentStart{},
-		states: map[*simcluster.Machine]*machineState{}, coverage: coverage{},
+		undeleteContentStarts: map[history.Value]contentStart{},
+		states:                map[*simcluster.Machine]*machineState{}, coverage: coverage{},
 	}
 	defer func() {
 		if t.Failed() {

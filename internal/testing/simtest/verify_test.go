@@ -105,6 +105,19 @@ func (r *trial) verifyPurge() {
 		delete(deadValues, history.ConvertMD5(found.Info.MD5))
 	}
 	r.requireErased(deadValues, result.PendingNodes)
+	if len(r.undeleteContentStarts) > 0 {
+		r.verifyDeletedBucketPurge()
+	}
+}
+
+// verifyDeletedBucketPurge requires that a purge of undeleteBucket, which verifyRestores has deleted, erases its slides.
+func (r *trial) verifyDeletedBucketPurge() {
+	r.T.Helper()
+	r.Require(r.observer.client.CreateBucket(background, undeleteBucket))
+	result, err := r.observer.client.Purge(background, undeleteBucket, "")
+	r.Require(err)
+	r.requireErased(r.undeleteContentStarts, result.PendingNodes)
+	r.waitUntil(func() error { return r.observer.client.DeleteBucket(background, undeleteBucket) })
 }
 
 // requireErased searches the disks of the running machines, except pendingNodes, for the start of each dead value.
