@@ -148,6 +148,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Independent check of the slide index, paged segments, slow nodes and the change feed](measurements/independent-check-density.md)
 - [Independent check of upload, the feed, undelete, retention, the second site and the new write path](measurements/independent-check-features.md)
 - [Final independent check of version 3](measurements/independent-check-final.md)
+- [The check of the promises after the round's last fixes](measurements/independent-check-last.md)
 - [Independent check of the fixes for feature level 3](measurements/independent-check-level-3.md)
 - [Independent check of the changes for speed, dd6750b1 to 5827acc0](measurements/independent-check-speed.md)
 - [Independent check](measurements/independent-check.md)
@@ -159,6 +160,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The check of version 3 before its release](measurements/release-check.md)
 - [What separate machines showed](measurements/separate-machines.md)
 - [The shared cases at level 3](measurements/shared-cases-level-3.md)
+- [The testers' cases on the last code](measurements/shared-cases-level-4.md)
 - [Both tables of targets, on version 3](measurements/targets.md)
 - [Where the time goes: 5b924a30 on 600 machines](measurements/where-the-time-goes-level-4.md)
 - [Where the time goes: 35b706de on 600 machines](measurements/where-the-time-goes.md)
@@ -476,6 +478,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [The run of a planted bug met a seed that the unpatched code fails](bugs/flaky-tests/planted-bug-meets-a-failing-seed.md)
 - [A refused body outlasted the gateway's linger time](bugs/flaky-tests/refused-body-outlasts-linger.md)
 - [Review of the existing tests that changed between c9ba4a74 and 2ee6c1a8](bugs/flaky-tests/review-of-changed-tests.md)
+- [Review of the existing tests that changed between 2ee6c1a8 and 766b5caf](bugs/flaky-tests/review-of-the-last-changes.md)
 - [`TestSlowReadersYieldTheirMemory` failed now and then](bugs/flaky-tests/slow-reader-test.md)
 - [Two new tests with wall-clock limits failed now and then](bugs/flaky-tests/time-to-error-test.md)
 - [Two tests of full clusters had been weakened](bugs/flaky-tests/weakened-tests-space.md)
@@ -570,6 +573,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 
 ### purge
 
+- [A test expected a purge to erase the tiles of another bucket](bugs/purge/check-expects-erasure-in-another-bucket.md)
 - [The control group of a backup kept the names of purged slides (O20)](bugs/purge/control-group-keeps-incomplete-slides.md)
 - [A correct purge exited with 4](bugs/purge/correct-purge-exits-with-4.md)
 - [A denied purge had erased retained tiles, or aborted uploads](bugs/purge/denied-purge-has-effects.md)

@@ -89,3 +89,20 @@ R1 holds. T3 holds in two runs of three of each build; the first of each dropped
 | Bytes read for each served | 3.5; 3.4; 3.1 | 1.9; 1.9; 1.9 |
 
 L9's bytes are met, and its 95% in two runs of three. In the run that missed it, the capacity was lower too.
+
+## Against the baseline
+
+`bench_run`, d04f76af against 8700b23, alternately, `targets.sh t1 t2 native`. The host withheld about 100 s of processor time from each run of the baseline, and 37 to 93 s from the others, so these are rough. No request failed.
+
+| Operations a second | 8700b23 | d04f76af |
+|---|---|---|
+| T1, PUT | 37,603; 45,157; 40,789 | **34,574; 30,542; 28,993** |
+| T1, GET | 61,202; 72,291; 71,026 | 96,861; 80,725; 84,482 |
+| T2, PUT | 2,156; 2,302; 2,162 | 2,333; 2,027; 2,141 |
+| T2, GET | 3,359; 3,542; 2,847 | 4,785; 4,031; 4,293 |
+| Batch puts | 137,209; 102,447; 121,871 | 165,198; 132,155; 148,988 |
+| Uploaded tiles | 120,718; 236,068; 283,795 | 268,699; 272,714; 318,537 |
+| Batch gets | 288,534; 381,117; 380,338 | 417,159; 315,911; 398,938 |
+
+T1's median PUT is 25% below the baseline's; version 3 was [11% below](targets.md) on a quieter host. Whether the host or the changes after e275643c explain the difference is not known.
+A further comparison of 9d59aee0 with 35b706de, which included W2 under faults, measured nothing: its timeout of 150 s was too short for both builds.
