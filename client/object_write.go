@@ -39,7 +39,7 @@ type Object struct {
 	Content    io.Reader
 	Attributes Attributes
 	Condition  Condition
-	// ExpectedSize, if positive, is the length of Content. Content that cannot fit then gets ErrFull before any of it is stored.
+	// ExpectedSize, if positive, is the length of Content. Content that cannot fit by the nodes' fill levels then gets ErrFull before any of it is stored.
 	ExpectedSize int
 	// ModifiedAt and CompletesNoSlide are as in Tile.
 	ModifiedAt       time.Time

@@ -481,6 +481,7 @@ Each entry describes the code at its time, so older ones have earlier package pa
 - [Review of the existing tests that changed between 2ee6c1a8 and 766b5caf](bugs/flaky-tests/review-of-the-last-changes.md)
 - [`TestSlowReadersYieldTheirMemory` failed now and then](bugs/flaky-tests/slow-reader-test.md)
 - [Two new tests with wall-clock limits failed now and then](bugs/flaky-tests/time-to-error-test.md)
+- [Two checks depended on the schedule](bugs/flaky-tests/two-checks-depended-on-the-schedule.md)
 - [Two tests of full clusters had been weakened](bugs/flaky-tests/weakened-tests-space.md)
 - [Tests that were weakened before 35b706de](bugs/flaky-tests/weakened-tests.md)
 

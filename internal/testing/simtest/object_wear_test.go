@@ -51,7 +51,7 @@ func TestLargeObjectWithAFailedConditionWritesNoStripe(t *testing.T) {
 
 func TestLargeObjectThatCannotFitWritesNoStripe(t *testing.T) {
 	t.Parallel()
-	const seedCount, maxStagedCount = 8, 2
+	const seedCount, maxStagedCount = 8, 1
 	options, stagedCount := simcluster.Options{NodeCount: 5}, 0
 	setDiskSizes(&options, func(index int) int64 { return []int64{40, 8, 8, 8, 8}[index] << 20 })
 	for options.Seed = range uint64(seedCount) {
@@ -64,17 +64,21 @@ func TestLargeObjectThatCannotFitWritesNoStripe(t *testing.T) {
 			r.requireRefusalWithoutSeal(r.observer.client, newSource(64<<20), client.ErrFull)
 			// The fill levels have space for this size, but stripes cannot use most of the large node.
 			const marginalSize = 36 << 20
+			isAccepted := false
 			switch _, err := r.observer.client.PutObject(background, simcluster.Bucket, newSource(marginalSize)); {
 			case err == nil:
 				// Pieces that no direct seal takes are staged, until a seal of their shard has failed as full.
 				r.requireObject("scan", make([]byte, marginalSize))
+				isAccepted = true
 				stagedCount++
-				r.requireRefusalWithoutSeal(r.observer.client, newSource(marginalSize), client.ErrFull)
-				return
 			case !errors.Is(err, client.ErrFull):
 				r.Fatalf("the put of %d bytes returned %v, expected ErrFull", marginalSize, err)
 			}
 			r.requireRefusalWithoutSeal(r.observer.client, newSource(marginalSize), client.ErrFull)
+			if isAccepted {
+				r.Require(r.observer.client.Delete(background, simcluster.Bucket, "scan"))
+				r.Sleep(2 * time.Minute)
+			}
 			_, err := r.observer.client.PutObject(background, simcluster.Bucket, newSource(19<<20))
 			r.Require(err)
 		})
@@ -82,6 +86,20 @@ func TestLargeObjectThatCannotFitWritesNoStripe(t *testing.T) {
 	if stagedCount > maxStagedCount {
 		t.Fatalf("%d of %d objects that cannot be sealed were accepted, expected at most %d", stagedCount, seedCount, maxStagedCount)
 	}
+}
+
+// The fill levels have space for the object, but stripes cannot use most of the large node.
+func TestKnownBugObjectBeyondUnevenDisksIsSealedBeforeItsRefusal(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "cluster is full.* and sealed", func(t *testing.T) {
+		options := simcluster.Options{NodeCount: 5}
+		setDiskSizes(&options, func(index int) int64 { return []int64{80, 8, 8, 8, 8}[index] << 20 })
+		runTrial(t, options, func(r *trial) {
+			source := newObject("scan", make([]byte, 56<<20))
+			source.ExpectedSize = 56 << 20
+			r.requireRefusalWithoutSeal(r.observer.client, source, client.ErrFull)
+		})
+	})
 }
 
 // Other removals fill the collector's queue, and the next periodic sweep is 24 minutes away.
